@@ -11,7 +11,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Recent copy serves after a crash of all nodes | Partly open | [Fixed](bug-outdated-copy-serves.md) at another endpoint, [open](bug-snapshot-at-original-endpoint.md) at the original's URI |
 | Old copy serves with an empty ZooKeeper | Partly open | The same two files |
 | Cluster on a copy uses the original's added buckets | Partly open | [Fixed](bug-snapshot-uses-original-buckets.md), [except at the original's URI](bug-snapshot-at-original-endpoint.md) |
-| Lost permanent log seal | [Fixed](bug-lost-log-seal.md) | [Open](bug-lost-log-seal-and-journal-slot.md) together with a second loss in the journal |
+| Lost permanent log seal | [Fixed](bug-lost-log-seal.md) | Also [with a second loss in the journal](bug-lost-log-seal-and-journal-slot.md), and for [overwritten seals](bug-minio-read-error-overwrites-seal.md) |
 | Two owners of one epoch | [Open](bug-two-owners-after-two-losses.md) | Reproduced in a simulated test |
 | Replaced epoch record unprotects seals | [Fixed](bug-replaced-record-unprotects-seals.md) | |
 | Run of lost slots passes for the end | [Partly open](bug-lost-run-of-slots.md) | Fixed up to 32 log slots. A longer run is reported, but offsets are reused |

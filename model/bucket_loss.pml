@@ -46,7 +46,7 @@ end:
        if :: COPY(s, b) == ABSENT -> COPY(s, b) = DATA :: else fi;
        if :: COPY(s, b) == DATA && IS_TRUSTED(b) -> stored[s] = stored[s] | (1 << b) :: skip fi;
        s = 0; b = 0 }
-  /* A journal record with three buckets, or a GET of the journal's seal with one. */
+  /* A journal record with three buckets, or a GET of the fences with one. */
   :: d_step {
 #if defined(UNSAFE_CONFIRM_BEFORE_PUT)
        !journal_sealed && (bucket_count == 1 || SIZE(stored[acked]) >= QUORUM) ->

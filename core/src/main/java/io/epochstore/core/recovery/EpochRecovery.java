@@ -9,6 +9,7 @@ import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Fences;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
@@ -127,7 +128,7 @@ final class EpochRecovery {
                         () -> journal.scanToSeal(position.journalOffset()), () -> log.scanToSeal(position.logOffset()));
     }
 
-    /** Seals the journal, then the log. */
+    /** Fences the owner, and then seals the journal and the log, in that order. */
     SealedEpoch seal(TakeoverHint hint) {
         if (epochRecord.isSkipped()) {
             return new SealedEpoch(loadFirstState(List.of()), EpochEnd.ofStoppedOwner(epochRecord.snapshot(), 0));
@@ -135,7 +136,9 @@ final class EpochRecovery {
         verifyLogNotRetired(hint);
         CompletableFuture<?> logScan = CompletableFuture.allOf();
         if (!sealsObserved) {
-            JournalState unsealedState = scanJournalAndReportedLogEnd(hint);
+            scanJournalAndReportedLogEnd(hint);
+            createFences();
+            JournalState unsealedState = replayJournal();
             // The log scan overlaps the journal seal. It only caches content, so its log start may be stale.
             logScan = scheduler.forkAction("log-scan", () -> scanLog(unsealedState, hint));
         }
@@ -207,14 +210,22 @@ final class EpochRecovery {
     }
 
     /** Fails for a bucket that is behind before any seal takes a slot that a complete copy would fill. */
-    private JournalState scanJournalAndReportedLogEnd(TakeoverHint hint) {
+    private void scanJournalAndReportedLogEnd(TakeoverHint hint) {
         runBoth(() -> journal.scan(restrictHint(hint).journalOffset()), log::readReportedEnd);
-        JournalState state = replayJournal();
-        log.advanceStart(state.logStart());
+        log.advanceStart(replayJournal().logStart());
         // The owner may also have collected that slot since the journal was read, which a full read distinguishes.
-        return log.reachesReportedEnd()
-                ? state
-                : tryReadCommitted(hint).map(RecoveredState::journal).orElse(state);
+        if (!log.reachesReportedEnd()) {
+            var _ = tryReadCommitted(hint);
+        }
+    }
+
+    /**
+     * The journal's fence is first, so that an owner keeps appending while the journal's bucket accepts no PUT. Each end is
+     * read after its fence, so that no seal is sent to a committed slot, which a defective store could replace.
+     */
+    private void createFences() {
+        new Fences().ensureCreated(store, epochRecord.snapshot().getJournalFence());
+        runBoth(logSequence::createFence, journal::scanNewSlots);
     }
 
     /** A retired bucket reports every slot as absent, which says nothing about the end of the log. */

@@ -12,7 +12,6 @@ import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.format.log.LogQuorum;
 import io.epochstore.core.format.log.StoredLogHeader;
@@ -80,9 +79,8 @@ public final class Handoff {
         List<Runnable> creates = List.of(
                 () -> store.createObject(firstSeal, Envelope.encodeEndSeal(store.clusterId(), firstSeal)),
                 () -> store.createObject(secondSeal, Envelope.encodeSeal(store.clusterId(), secondSeal)),
-                // Whatever occupies a copy is of no interest here, so it is not read.
-                () -> new LogQuorum(store, scheduler, (_, _) -> new Slot.Sealed<>(0))
-                        .sealSlot(logSeals, Envelope.encodeEndSeal(store.clusterId(), logSeals.getFirst())));
+                () -> new LogQuorum(store, scheduler)
+                        .sealOwnSlot(logSeals, Envelope.encodeEndSeal(store.clusterId(), logSeals.getFirst())));
         Parallel.forEach(scheduler, "self-seal", creates.size(), creates, Runnable::run);
     }
 

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.Fences;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
@@ -23,6 +25,7 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
     private final LogHeaderLoader loader;
     private final ContainerStore store;
     private final JournalState firstVersion;
+    private final Fences fences = new Fences();
 
     /** The copies in which each slot's content or seal was seen. */
     private final Map<Long, List<LogKey>> observedCopies = new ConcurrentHashMap<>();
@@ -61,12 +64,17 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
                 ? Envelope.encodeEndSeal(store.clusterId(), copies.getFirst())
                 : Envelope.encodeSeal(store.clusterId(), copies.getFirst());
         return SlotRead.readFrom(
-                store, () -> recordCopies(offset, loader.getQuorum().sealSlot(copies, seal)));
+                store, () -> recordCopies(offset, loader.getQuorum().sealSlot(copies, seal, fences)));
     }
 
     @Override
     public List<LogKey> listSeals(long offset) {
         return requireNonNull(observedCopies.get(offset));
+    }
+
+    /** Blocks until a majority of the log's buckets have its fence. */
+    void createFence() {
+        loader.getQuorum().createFence(firstVersion.listLogCopies(0), fences);
     }
 
     /** Returns those of {@code headers} that were seen in a minority of the buckets, and are not known to be committed. */
@@ -96,11 +104,27 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
             return List.of();
         }
         int bucket = store.buckets().chooseChunkBucket();
-        return loader.mapWithinBudget(minoritySlots, LogHeader::sizeBytes, header -> {
-            LogKey target = header.key().inBucket(bucket);
-            loader.getQuorum().copyChunk(header, firstVersion.listLogCopies(header.key()), target);
-            return target;
-        });
+        return loader
+                .mapWithinBudget(minoritySlots, LogHeader::sizeBytes, header -> {
+                    LogKey target = header.key().inBucket(bucket);
+                    List<LogKey> copies = firstVersion.listLogCopies(header.key());
+                    try {
+                        loader.getQuorum().copyChunk(header, copies, target);
+                        return Optional.of(target);
+                    } catch (CorruptObjectException unreadable) {
+                        // A slot that the journal proves was read in one bucket only. With two copies, its owner
+                        // contains the damage.
+                        LogQuorum.Observation observation = loader.getQuorum().readSlot(copies);
+                        if (observation.slot() instanceof Slot.Written
+                                && observation.copies().size() > 1) {
+                            return Optional.<LogKey>empty();
+                        }
+                        throw unreadable;
+                    }
+                })
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     @Override

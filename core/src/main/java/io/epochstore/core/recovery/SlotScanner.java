@@ -143,6 +143,15 @@ final class SlotScanner<T> {
         }
     }
 
+    /** Repeats a {@link #scan}, with one request unless the owner has written since. */
+    void scanNewSlots() {
+        long tailOffset = getTailOffset();
+        readSlots(LongStream.of(tailOffset));
+        if (getTailOffset() > tailOffset) {
+            scan(getTailOffset());
+        }
+    }
+
     /** Reads the slots up to the seals at {@code hintOffset} in one round, and returns whether the end is sealed. */
     boolean scanToSeal(long hintOffset) {
         long origin = clampHint(hintOffset);

@@ -15,7 +15,12 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.journal.JournalEdit;
+import io.epochstore.core.format.journal.JournalRecord;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.core.tools.inspect.ObjectDecoder;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
@@ -58,11 +63,13 @@ class EpochTransitionTest {
             assertThat(keys)
                     .containsExactlyInAnyOrder(
                             "CREATE c3/E1/log/O2",
-                            "READ c3/E1/journal/O5",
+                            "READ c3/E1/fence/O0",
+                            "READ c3/E1/fence/O1",
                             "CREATE c3/epoch/E2",
                             "CREATE c3/E2/journal/O1",
                             "CREATE c3/E2/log/O0",
-                            "READ c3/E2/journal/O3");
+                            "READ c3/E2/fence/O0",
+                            "READ c3/E2/fence/O1");
             assertThat(cluster.await(lastAppend)).isZero();
             assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("onetwo");
         });
@@ -167,6 +174,20 @@ class EpochTransitionTest {
             cluster.useBuckets(1, 1);
             cluster.createSegment(cluster.openContainer("owner"), "a");
             Container next = cluster.openContainer("next");
+            var release = new CompletableFuture<Void>();
+            // An inspector reads for most of a second, in which the owner must not write the next record.
+            cluster.store.addObserver(request -> {
+                if (request.operation() == Operation.CREATE
+                        && ChunkKey.parse(request.key()).orElse(null) instanceof JournalKey key
+                        && cluster.createDecoder().decodeMetadata(key).orElse(null)
+                                instanceof ObjectDecoder.JournalContent(long _, JournalRecord.Delta delta)
+                        && delta.edits().stream().anyMatch(JournalEdit.AdvanceLog.class::isInstance)) {
+                    cluster.injectFault(
+                            later -> later.key()
+                                    .equals(key.withOffset(key.offset() + 1).format()),
+                            new StoreFault.Hold(release));
+                }
+            });
             while (!cluster.createInspector()
                     .getVersion()
                     .journal()
@@ -177,6 +198,7 @@ class EpochTransitionTest {
 
             assertThat(RetirementCheck.needsBucket(cluster.createInspector(), 1, 0))
                     .isTrue();
+            release.complete(null);
             cluster.await(next.collectNow());
             assertThat(RetirementCheck.needsBucket(cluster.createInspector(), 1, 0))
                     .isFalse();

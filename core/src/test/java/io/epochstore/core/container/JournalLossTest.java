@@ -159,7 +159,7 @@ class JournalLossTest {
                 });
     }
 
-    /** The successor's seals then start one slot earlier, and so miss the slot that the owner reads before a commit. */
+    /** The successor's seals then start one slot earlier than the owner would expect. */
     @Test
     void fencedOwnerCommitsNothingAfterTheLossOfItsLastRecordAndItsLogSeal() {
         runScenario(
@@ -181,9 +181,7 @@ class JournalLossTest {
 
                     boolean isAcknowledged = cluster.await(append.handle((_, failure) -> failure == null));
                     assertThat(cluster.readAll(next, writer)).isEmpty();
-                    KnownBug.expectFailure(
-                            "bug-lost-log-seal-and-journal-slot",
-                            () -> assertThat(isAcknowledged).isFalse());
+                    assertThat(isAcknowledged).isFalse();
                 });
     }
 

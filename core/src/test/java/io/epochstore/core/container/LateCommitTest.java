@@ -62,7 +62,7 @@ class LateCommitTest {
             String keyPattern = switch (delay) {
                 case REQUEST, RESPONSE, EARLIER_SLOT -> ".*/log/.*";
                 case SECOND_COPY -> ".*/log/.*\\.b[23]";
-                case CONFIRMATION -> ".*/journal/.*";
+                case CONFIRMATION -> ".*/(journal|fence)/.*";
             };
             cluster.injectFault(
                     request -> request.key().matches(keyPattern),

@@ -52,7 +52,7 @@ class PurgeTest {
                         assertThat(requests)
                                 .extracting(request -> request.operation() + " "
                                         + request.key().replaceAll("/O\\d+$", ""))
-                                .containsExactly("CREATE c3/E2/log", "READ c3/E2/journal");
+                                .containsExactly("CREATE c3/E2/log", "READ c3/E2/fence", "READ c3/E2/fence");
                     }
                 });
     }

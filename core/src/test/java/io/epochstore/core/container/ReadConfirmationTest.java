@@ -73,9 +73,9 @@ class ReadConfirmationTest {
                 if (request.key().contains("/log/")) {
                     return new StoreFault.None();
                 }
-                // This GET completes the commit.
+                // These GETs complete the commit.
                 return request.operation() == StoreRequest.Operation.READ
-                                && request.key().contains("/journal/")
+                                && request.key().contains("/fence/")
                         ? new StoreFault.HoldResponse(responses)
                         : new StoreFault.Hold(probes);
             });

@@ -143,7 +143,13 @@ class StoreToolsTest {
 
             assertThat(types)
                     .containsOnly(
-                            "EpochRecord", "Sealed", "JournalContent", "LogContent", "TableContent", "ChunkContent");
+                            "EpochRecord",
+                            "FenceKey",
+                            "Sealed",
+                            "JournalContent",
+                            "LogContent",
+                            "TableContent",
+                            "ChunkContent");
         });
     }
 

@@ -44,7 +44,13 @@ class FencingTest {
             assertThat(zombie.getLogFailure()).hasMessageContaining("c7/E1/log/O3");
             assertThat(fixture.getObjects().keySet())
                     .filteredOn(key -> key.startsWith("c7/E1/"))
-                    .containsExactly("c7/E1/journal/O1", "c7/E1/journal/O3", "c7/E1/journal/O4", "c7/E1/log/O3");
+                    .containsExactly(
+                            "c7/E1/fence/O0",
+                            "c7/E1/fence/O1",
+                            "c7/E1/journal/O1",
+                            "c7/E1/journal/O3",
+                            "c7/E1/journal/O4",
+                            "c7/E1/log/O3");
         });
     }
 
@@ -190,7 +196,7 @@ class FencingTest {
     }
 
     @Test
-    void failedTakeoversLeaveOnlyThreeSeals() {
+    void failedTakeoversLeaveOnlyTwoFencesAndThreeSeals() {
         runScenario(9, fixture -> {
             fixture.startOwner("owner").appendSerially(3);
             int objectCount = fixture.getObjects().size();
@@ -201,7 +207,7 @@ class FencingTest {
                 fixture.awaitQuiescence();
                 contender.getProcess().kill();
             }
-            assertThat(fixture.getObjects()).hasSize(objectCount + 3);
+            assertThat(fixture.getObjects()).hasSize(objectCount + 5);
             assertThat(fixture.startOwner("successor").getAcknowledgedCount()).isEqualTo(3);
         });
     }

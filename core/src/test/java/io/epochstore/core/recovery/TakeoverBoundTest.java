@@ -27,9 +27,9 @@ class TakeoverBoundTest {
 
     enum Scenario {
         PREFETCHED_HANDOFF(2, 20),
-        EXACT_HINT(5, 600),
-        EPOCH_HINT(7, 800),
-        NO_HINT(10, 1000),
+        EXACT_HINT(7, 600),
+        EPOCH_HINT(9, 800),
+        NO_HINT(12, 1000),
         NO_HINT_LIVE_WRITER(29, 2500);
 
         final int maxRoundTrips;

@@ -19,7 +19,7 @@ final class DefectiveStore extends ForwardingObjectStore {
     enum Defect {
         /** Reports a log chunk as created, but stores nothing. */
         LOSES_LOG_CHUNKS,
-        /** Reports every create of a log slot as successful, and journal slots as absent to existence probes, so an owner does not notice a seal. */
+        /** Reports every create of a log slot as successful, and fences as absent, so an owner does not notice a seal. */
         HIDES_SEALS,
         /** Reports epoch records and first journal slots as absent to existence probes, so a zombie confirms its ownership. */
         HIDES_LATER_EPOCHS,
@@ -60,7 +60,7 @@ final class DefectiveStore extends ForwardingObjectStore {
     public Optional<ObjectContent> read(String key, ByteRange range) {
         boolean hidden = defect == Defect.HIDES_LATER_EPOCHS
                 ? key.contains("/epoch/") || isFirstJournalSlot(key)
-                : defect == Defect.HIDES_SEALS && key.contains("/journal/") && !isFirstJournalSlot(key);
+                : defect == Defect.HIDES_SEALS && key.contains("/fence/");
         if (hidden && range instanceof ByteRange.Bounded) {
             return delegate.read(key + ".absent", range);
         }

@@ -24,6 +24,7 @@ import java.util.function.Predicate;
 
 /** Moves containers, and injects faults into nodes, clocks and store requests. Each seed has its own fault rates. */
 final class RandomFaults {
+    static final String ABANDONED_SEAL_CLIENT = "contender";
     static final FaultSchedule SCHEDULE = run -> new RandomFaults(run).injectFaults();
 
     private static final Duration DURATION = Duration.ofSeconds(45);
@@ -136,7 +137,7 @@ final class RandomFaults {
         SystemChunkKey slot = choices.drawOneIn(3)
                 ? choices.drawElement(epoch.listLogCopies(position.logOffset() + distance))
                 : epoch.getJournalKey(position.journalOffset() + distance);
-        SimulatedProcess contender = simulation.startProcess("contender");
+        SimulatedProcess contender = simulation.startProcess(ABANDONED_SEAL_CLIENT);
         ObjectStore objects = run.store().connect(contender, new TrackingAllocator());
         // The result is ignored: a request that an injected fault fails is one that the contender never sent.
         var _ = contender

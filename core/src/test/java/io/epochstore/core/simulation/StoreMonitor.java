@@ -1,5 +1,7 @@
 package io.epochstore.core.simulation;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.epochstore.core.format.chunk.ChunkReader;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalRecord;
@@ -8,6 +10,7 @@ import io.epochstore.core.format.journal.LogRange;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
@@ -44,6 +47,9 @@ final class StoreMonitor {
     private final Set<ChunkKey> grantedEnds = new HashSet<>();
     private final Set<String> storedKeys = new HashSet<>();
     private final Set<String> collectedKeys = new HashSet<>();
+
+    /** The nodes that have written under each epoch's prefix. */
+    private final SetMultimap<String, String> epochWriters = HashMultimap.create();
 
     /** The log copies that were stored with content and not deleted, including those that the store has lost. */
     private final Set<String> writtenLogKeys = new HashSet<>();
@@ -103,6 +109,13 @@ final class StoreMonitor {
                                 > PackRow.PAGE_EXTENTS,
                 RarePath.PACK_WITH_SEVERAL_PAGES);
         boolean seal = isSeal(key);
+        if (key instanceof FenceKey) {
+            permanentKeys.add(key);
+        } else if (seal) {
+            checkFenced(key, clientName);
+        } else {
+            epochWriters.put(ChunkKey.formatEpochPrefix(key.containerId(), key.epoch()), clientName);
+        }
         history.countIf(
                 collectedKeys.remove(key.format()),
                 seal ? RarePath.COLLECTED_SLOT_SEALED : RarePath.COLLECTED_CHUNK_RECREATED);
@@ -114,6 +127,21 @@ final class StoreMonitor {
                                         .snapshot()
                                         .epoch(),
                 RarePath.CHUNK_CREATED_BY_FENCED_EPOCH);
+    }
+
+    /** Only the owner, which has stopped, may create a seal before its fence. Journal slot 1 may be in another bucket than that. */
+    private void checkFenced(ChunkKey seal, String clientName) {
+        boolean fenced = switch (seal) {
+            case LogKey copy -> permanentKeys.contains(FenceKey.ofLog(copy));
+            case JournalKey slot when slot.offset() == JournalState.FIRST_SLOT -> true;
+            default -> permanentKeys.contains(FenceKey.ofJournal(seal.containerId(), seal.epoch(), seal.bucket()));
+        };
+        if (!fenced
+                && !clientName.equals(RandomFaults.ABANDONED_SEAL_CLIENT)
+                && !epochWriters.containsEntry(
+                        ChunkKey.formatEpochPrefix(seal.containerId(), seal.epoch()), clientName)) {
+            history.addEvent(new ClaimedWithoutFence(seal.format()));
+        }
     }
 
     private void observeDeletion(StoreRequest request) {

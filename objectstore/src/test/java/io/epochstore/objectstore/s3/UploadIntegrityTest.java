@@ -44,9 +44,6 @@ class UploadIntegrityTest {
 
         KnownBug.expectFailure(
                 "bug-minio-power-loss", () -> assertThat(findings).anyMatch(text -> text.contains("power loss")));
-        KnownBug.expectFailure(
-                "bug-minio-read-error-overwrites-seal",
-                () -> assertThat(findings).anyMatch(text -> text.contains("read error")));
     }
 
     @Test

@@ -135,6 +135,7 @@ public final class SimulatedObjectStore {
                 case StoreFault.None(),
                         StoreFault.PartialDelete(),
                         StoreFault.CorruptResponse(),
+                        StoreFault.OverwriteObject(),
                         StoreFault.ReportAbsent() -> respond(execute());
                 case StoreFault.Fail(Kind kind) -> fail(kind);
                 case StoreFault.LoseResponse() -> {
@@ -203,8 +204,12 @@ public final class SimulatedObjectStore {
                 return create(key, sent);
             }
             byte[] bytes = ByteBufUtil.getBytes(content);
-            CreateResult result =
-                    call(Operation.CREATE, List.of(key), _ -> backingStore.create(key, Unpooled.wrappedBuffer(bytes)));
+            CreateResult result = call(Operation.CREATE, List.of(key), fault -> {
+                if (fault instanceof StoreFault.OverwriteObject) {
+                    backingStore.getObjects().remove(key);
+                }
+                return backingStore.create(key, Unpooled.wrappedBuffer(bytes));
+            });
             // A real transport reads the buffer at any time during the call.
             if (content.refCnt() == 0 || !content.equals(Unpooled.wrappedBuffer(bytes))) {
                 simulation.reportDefect(

@@ -39,6 +39,9 @@ public sealed interface StoreFault {
     /** A read finds no object, although it may exist. Other requests are not affected. */
     record ReportAbsent() implements StoreFault {}
 
+    /** A create replaces an existing object, and reports that the key was free. Other requests are not affected. */
+    record OverwriteObject() implements StoreFault {}
+
     /** A delete is throttled for a random half of its keys. Other requests are not affected. */
     record PartialDelete() implements StoreFault {}
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
@@ -93,6 +94,10 @@ public record JournalState(
     /** Returns the key of this epoch's journal slot {@code slotOffset}. */
     public JournalKey getJournalKey(long slotOffset) {
         return placement.getJournalKey(containerId, epoch, slotOffset);
+    }
+
+    public FenceKey getJournalFence() {
+        return FenceKey.ofJournal(containerId, epoch, placement.journalBucket());
     }
 
     /** Returns the copies of this epoch's log slot {@code slotOffset}. */

@@ -1,6 +1,7 @@
 package io.epochstore.core.format.journal;
 
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Fences;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.SlotWriter;
 import io.epochstore.runtime.Environment;
@@ -91,7 +92,7 @@ public final class JournalWriter {
 
     /**
      * Commits {@code edits} atomically, in submission order, and returns the first durable version that contains them.
-     * The result fails with {@link FencedException} if the journal is sealed.
+     * The result fails with {@link FencedException} if the journal is fenced.
      */
     public CompletableFuture<JournalState> submit(List<? extends JournalEdit> edits) {
         var submission = new Submission(List.copyOf(edits), new CompletableFuture<>());
@@ -142,6 +143,10 @@ public final class JournalWriter {
         byte[] content =
                 JournalCodec.encode(store.clusterId(), key, new JournalRecord.Delta(edits, timeMillis), newState);
         SlotWriter.writeSlot(store, key, Unpooled.wrappedBuffer(content));
+        // The first record permits no acknowledgement and no deletion that a successor could contradict.
+        if (key.offset() > JournalState.FIRST_SLOT) {
+            Fences.throwIfFenced(store, newState.getJournalFence());
+        }
         return newState;
     }
 

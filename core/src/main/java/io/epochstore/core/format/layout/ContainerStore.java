@@ -49,6 +49,11 @@ public record ContainerStore(
         return rereader.rereadOnFailure(read);
     }
 
+    /** Blocks until a GET of {@code key} is not refused, and returns whether the key exists. */
+    boolean probeKey(ChunkKey key) {
+        return rereader.rereadOnFailure(NO_TIMEOUT, () -> objects.exists(key.format()));
+    }
+
     /** Creates {@code key} with {@code content}, unless it exists. Blocks. */
     public CreateResult createObject(ChunkKey key, byte[] content) {
         return objects.create(key.format(), Unpooled.wrappedBuffer(content));

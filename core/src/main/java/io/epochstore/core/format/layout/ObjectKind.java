@@ -15,7 +15,8 @@ public enum ObjectKind {
     ENSEMBLE(10),
     BUCKET_RECORD(11),
     BUCKET_IDENTITY(12),
-    OWNER(13);
+    OWNER(13),
+    FENCE(14);
 
     private final int code;
 

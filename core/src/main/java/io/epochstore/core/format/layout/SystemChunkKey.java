@@ -4,7 +4,7 @@ import io.epochstore.objectstore.BucketLayout;
 import java.util.Locale;
 
 /** The key of a chunk of a system segment. Offsets count chunks from 0 in each epoch, so the next key is computable. */
-public sealed interface SystemChunkKey extends ChunkKey permits JournalKey, LogKey, PackKey, TableKey {
+public sealed interface SystemChunkKey extends ChunkKey permits JournalKey, LogKey, PackKey, TableKey, FenceKey {
     long offset();
 
     @Override
@@ -17,6 +17,7 @@ public sealed interface SystemChunkKey extends ChunkKey permits JournalKey, LogK
             case LOG -> new LogKey(containerId, epoch, offset);
             case PACK -> new PackKey(containerId, epoch, offset);
             case TABLE -> new TableKey(containerId, epoch, offset);
+            case FENCE -> new FenceKey(containerId, epoch, offset, HASHED);
             case CLUSTER, EPOCH, SEGMENT, SEAL, RETENTION_PAUSE, ENSEMBLE, BUCKET_RECORD, BUCKET_IDENTITY, OWNER ->
                 throw new IllegalArgumentException("kind " + kind + " is not a system segment");
         };

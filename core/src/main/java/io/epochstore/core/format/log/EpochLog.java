@@ -3,7 +3,9 @@ package io.epochstore.core.format.log;
 import com.google.common.collect.Iterables;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.layout.Fences;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SlotWriter;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Up to {@link Format#LOG_WINDOW} slots are in flight. A chunk is committed only when it and every earlier chunk are
  * stored, since a successor recovers nothing above the first slot that it seals. It is stored when a majority of the
- * log's buckets hold it. {@link LogQuorum} reads and seals slots, and the journal's log start trims them.
+ * log's buckets hold it, and had no {@linkplain FenceKey fence} afterwards. {@link LogQuorum} reads and seals slots, and the
+ * journal's log start trims them.
  *
  * <p>A bucket may lose a copy or a seal unnoticed, so two majorities need not share a bucket that still has either. A stored
  * chunk with fewer than three copies therefore also waits for {@link Source#confirmSlots}.
@@ -45,8 +48,8 @@ public final class EpochLog implements AutoCloseable {
         LogChunk takeChunk(LogKey slot, long committedOffset);
 
         /**
-         * Confirms that no contender had sealed the journal before this call, and that none will end the log below {@code
-         * endOffset}. All slots below it are stored. The result fails with {@link FencedException} if the journal is sealed.
+         * Confirms that no contender had fenced the journal before this call, and that none will end the log below {@code
+         * endOffset}. All slots below it are stored. The result fails with {@link FencedException} if the journal is fenced.
          */
         CompletableFuture<Void> confirmSlots(long endOffset);
 
@@ -218,8 +221,15 @@ public final class EpochLog implements AutoCloseable {
     private void writeCopy(PendingChunk pending, LogKey copy) {
         ContainerStore target = buckets.size() == 1 ? store : pending.requests.toContainerStore();
         ByteBuf content = pending.chunk.bytes().retainedDuplicate();
+        CompletableFuture<Void> stored =
+                SlotWriter.writeSlotAsync(target, copy, content, scheduler).whenComplete((_, _) -> content.release());
+        // The confirmation of a single copy reads both fences in one round.
+        if (buckets.size() > 1) {
+            stored = stored.thenCompose(
+                    _ -> scheduler.forkAction("probe-fence", () -> Fences.throwIfFenced(target, FenceKey.ofLog(copy))));
+        }
         Futures.addCallback(
-                SlotWriter.writeSlotAsync(target, copy, content, scheduler).whenComplete((_, _) -> content.release()),
+                stored,
                 _ -> executor.execute(() -> onCopyStored(pending, copy)),
                 cause -> executor.execute(() -> onCopyFailed(pending, copy, cause)));
     }
@@ -242,7 +252,7 @@ public final class EpochLog implements AutoCloseable {
         commitStoredChunks();
     }
 
-    /** One seal is enough to stop, and one refusal is retried: the slot could otherwise wait for a bucket that is down. */
+    /** One seal or fence is enough to stop, and one refusal is retried: the slot could otherwise wait for a bucket that is down. */
     private void onCopyFailed(PendingChunk pending, LogKey copy, Throwable cause) {
         pending.refusingBuckets.add(copy.bucket());
         if (!isPending(copy)) {

@@ -6,6 +6,8 @@ import com.google.common.collect.Maps;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.FenceKey;
+import io.epochstore.core.format.layout.Fences;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SlotWriter;
@@ -43,6 +45,8 @@ public record LogQuorum(
     /** How long the last bucket gets, where only its answer can change the result. */
     private static final Duration LAST_COPY_TIMEOUT = Duration.ofSeconds(1);
 
+    private static final int MAX_FENCE_ATTEMPTS = 5;
+
     /**
      * What the copies of one slot showed.
      *
@@ -64,10 +68,36 @@ public record LogQuorum(
         return askMajority(copies, this::readCopy);
     }
 
-    /** Creates {@code seal} in each of {@code copies} that is free. The result is written or sealed. */
-    public Observation sealSlot(List<LogKey> copies, byte[] seal) {
-        return askMajority(
-                copies, (bucket, copy) -> SlotWriter.sealSlot(bucket, copy, seal, () -> readCopy(bucket, copy)));
+    /** Returns once a majority of the buckets of {@code copies} have the log's fence. A refusal is repeated, like that of a read. */
+    public void createFence(List<LogKey> copies, Fences fences) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                var _ = askMajority(copies, (bucket, copy) -> {
+                    fences.ensureCreated(bucket, FenceKey.ofLog(copy));
+                    return new Slot.Absent<>();
+                });
+                return;
+            } catch (ObjectStoreException refusal) {
+                if (copies.size() == 1 || attempt == MAX_FENCE_ATTEMPTS) {
+                    throw refusal;
+                }
+                scheduler.sleep(LAST_COPY_TIMEOUT);
+            }
+        }
+    }
+
+    /** Creates {@code seal} in each of {@code copies} that is free, after the fence of its bucket. The result is written or sealed. */
+    public Observation sealSlot(List<LogKey> copies, byte[] seal, Fences fences) {
+        return askMajority(copies, (bucket, copy) -> {
+            fences.ensureCreated(bucket, FenceKey.ofLog(copy));
+            return SlotWriter.sealSlot(bucket, copy, seal, () -> readCopy(bucket, copy));
+        });
+    }
+
+    /** Like {@link #sealSlot}, for an owner that has stopped. It needs no fence, and does not read an occupied copy. */
+    public void sealOwnSlot(List<LogKey> copies, byte[] seal) {
+        var _ = askMajority(
+                copies, (bucket, copy) -> SlotWriter.sealSlot(bucket, copy, seal, () -> new Slot.Sealed<>(0)));
     }
 
     /**

@@ -9,6 +9,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
@@ -117,7 +118,7 @@ public final class KeyClassifier {
 
         // This owner may be fenced without knowing it, so a slot that it has not written may hold a permanent seal.
         return switch (key) {
-            case EpochKey _ -> KeyStatus.PERMANENT;
+            case EpochKey _, FenceKey _ -> KeyStatus.PERMANENT;
             case JournalKey slot -> slot.epoch() == journal.epoch() ? KeyStatus.LIVE : classifyDeadSlot(slot);
             case LogKey slot ->
                 journal.isLiveLog(slot) || isKeptAsDamaged(slot) ? KeyStatus.LIVE : classifyDeadSlot(slot);

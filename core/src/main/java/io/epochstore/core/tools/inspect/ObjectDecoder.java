@@ -6,7 +6,9 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
@@ -72,6 +74,11 @@ public final class ObjectDecoder {
                 describeSlot(
                         new LogReader(store).readSlot(slot),
                         written -> describeLog(written.content().header()));
+            case FenceKey fence ->
+                objects.readBytes(key.format(), ByteRange.all()).map(bytes -> {
+                    Envelope.decode(cluster.clusterId(), fence, bytes).expectEnd();
+                    return fence;
+                });
             case TableKey table ->
                 objects.readBytes(key.format(), ByteRange.all()).map(bytes -> decodeTable(table, bytes));
             case PackKey _, SegmentChunkKey _ -> readIfPresent(() -> new ChunkContent(chunks.readFooter(key)));

@@ -5,7 +5,9 @@ import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.layout.Fences;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
@@ -82,14 +84,19 @@ final class SurvivingSlots<T> {
         EpochPlacement placement = PlacementSalvage.findPlacement(context, epoch);
         LongFunction<JournalKey> keys = offset -> placement.getJournalKey(store.containerId(), epoch, offset);
         LongFunction<Slot<JournalRecord>> read = offset -> JournalRecord.readSlot(store, keys.apply(offset));
+        var fences = new Fences();
         return new SurvivingSlots<>(
                 context,
                 new SlotAccess<>(
                         offset -> List.of(keys.apply(offset)),
                         offset -> new Observed<>(read.apply(offset), List.of(keys.apply(offset))),
-                        (offset, seal) -> new Observed<>(
-                                SlotWriter.sealSlot(store, keys.apply(offset), seal, () -> read.apply(offset)),
-                                List.of(keys.apply(offset)))));
+                        (offset, seal) -> {
+                            fences.ensureCreated(
+                                    store, FenceKey.ofJournal(store.containerId(), epoch, placement.journalBucket()));
+                            return new Observed<>(
+                                    SlotWriter.sealSlot(store, keys.apply(offset), seal, () -> read.apply(offset)),
+                                    List.of(keys.apply(offset)));
+                        }));
     }
 
     static SurvivingSlots<StoredLogHeader> listLog(RepairContext context, long epoch) {
@@ -101,6 +108,7 @@ final class SurvivingSlots<T> {
         var quorum = new LogQuorum(context.getStore(), context.getEnvironment().scheduler());
         LongFunction<List<LogKey>> copies =
                 offset -> new LogKey(context.getContainerId(), epoch, offset).listCopies(buckets);
+        var fences = new Fences();
         return new SurvivingSlots<>(
                 context,
                 new SlotAccess<>(
@@ -110,7 +118,7 @@ final class SurvivingSlots<T> {
                         (offset, seal) -> EpochPlacement.isLogRetired(
                                         buckets, context.getStore().buckets())
                                 ? new Observed<>(new Slot.Sealed<>(0), copies.apply(offset))
-                                : toObserved(quorum.sealSlot(copies.apply(offset), seal))));
+                                : toObserved(quorum.sealSlot(copies.apply(offset), seal, fences))));
     }
 
     private static Observed<StoredLogHeader> toObserved(LogQuorum.Observation observation) {

@@ -277,9 +277,9 @@ class RepairTest {
             cluster.await(successor.container().collectNow());
             successor.process().kill();
             fixture.damageObject(sealKey, InjectedDamage.Kind.DELETE);
-            // The owner would otherwise stop at the journal's seal.
+            // The owner would otherwise stop at a fence.
             cluster.store.setFaultInjector(request -> request.operation() == StoreRequest.Operation.READ
-                            && request.key().contains("/E1/journal/")
+                            && request.key().contains("/E1/fence/")
                     ? new StoreFault.ReportAbsent()
                     : new StoreFault.None());
             fixture.appendText("###");

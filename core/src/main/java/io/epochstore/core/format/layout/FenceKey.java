@@ -1,0 +1,37 @@
+package io.epochstore.core.format.layout;
+
+/**
+ * The key of a permanent object that a contender creates before it seals a journal or log. An owner reads it after each PUT
+ * of a slot. Unlike a seal, it does not depend on where the sequence ends, and no PUT of the owner can replace it.
+ *
+ * @param offset 0 for the journal, 1 for the log
+ */
+public record FenceKey(int containerId, long epoch, long offset, int bucket) implements SystemChunkKey {
+    public FenceKey {
+        KeyCodec.checkFields(containerId, epoch, offset, bucket);
+    }
+
+    public static FenceKey ofJournal(int containerId, long epoch, int journalBucket) {
+        return new FenceKey(containerId, epoch, 0, journalBucket);
+    }
+
+    /** Returns the log's fence in the bucket of {@code copy}. */
+    public static FenceKey ofLog(LogKey copy) {
+        return new FenceKey(copy.containerId(), copy.epoch(), 1, copy.bucket());
+    }
+
+    @Override
+    public FenceKey inBucket(int newBucket) {
+        return new FenceKey(containerId, epoch, offset, newBucket);
+    }
+
+    @Override
+    public ObjectKind kind() {
+        return ObjectKind.FENCE;
+    }
+
+    @Override
+    public String toString() {
+        return format();
+    }
+}
