@@ -11,6 +11,6 @@ write distinguishes the histories, and only a second copy keeps the bytes. Three
 
 **What the proof leaves possible.** It holds only if no surviving process knows of `n`. The controller already passes its latest report to a new owner.
 A node that reopened its own container, however, used only ZooKeeper's position, which can be 5 s old. It now also uses the position at which its instance
-stopped (`ContainerSupervisor`), at no cost; that change has no test of its own. Evidence now also [survives later epochs](bug-evidence-below-later-epoch.md).
+stopped (`ContainerSupervisor`), at no cost; `ReopenedContainerTest` fails without that. Evidence now also [survives later epochs](bug-evidence-below-later-epoch.md).
 
 **Test.** `LostTailTest.offsetOfAnUnreportedLastLogChunkIsNotReused`, an expected failure.
