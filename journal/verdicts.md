@@ -76,6 +76,8 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Suspect interval rows are never removed | Open | Not tried. [Most takeovers now add one](bug-late-commit-dated-early.md) |
 | Removed bytes stay in a partly truncated, quarantined or locked object | No bug | Documented: collection deletes whole objects |
 | A node overtakes `repair --object` with the next journal key | [Fixed](bug-node-overtakes-repair.md) | |
+| `repair` ignores an unreferenced copy after a restore | [Fixed](bug-repair-ignores-unreferenced-copies.md) | |
+| `repair` restores discarded bytes after the loss of a table chunk | [Open](bug-repair-restores-discarded-bytes.md) | Fixed for lost journal records |
 | `repair` releases a permanent journal slot | [Fixed](bug-repair-frees-first-journal-slot.md) | |
 | RSS can exceed the memory size | Open | Not tried |
 | Takeover bound excludes retries and waits | Open | Not tried, except for memory and bucket outages, above |

@@ -7,7 +7,7 @@ import java.util.Optional;
 
 /**
  * Bytes of one segment that an object holds. A chunk contains only committed bytes, whichever owner wrote it and whether
- * or not it was published, so all sources of an offset agree.
+ * or not it was published, so all sources of an offset agree, except across {@link RestorePoints}.
  *
  * @param startOffset with {@code endOffset}, the part of {@code range} that is not known to be unreadable
  * @param timeIndex the commit times of {@code range}, if a row or a log header has them
@@ -23,6 +23,8 @@ record ByteSource(StoredRange range, long startOffset, long endOffset, Role role
         RELOCATED,
         /** It is marked or only intended, and is copied where no other source remains. */
         FALLBACK,
+        /** Like {@link #FALLBACK}, for the range of one damaged source. The rest of its chunk may be from a discarded history. */
+        SPARE,
         /** Live bytes in a damaged object. It only explains a loss. */
         DAMAGED,
         /** A loss that an earlier repair reported. */
@@ -39,6 +41,11 @@ record ByteSource(StoredRange range, long startOffset, long endOffset, Role role
 
     boolean isReadable() {
         return role != Role.DAMAGED && role != Role.LOST;
+    }
+
+    /** Returns whether the repaired segment needs these bytes, as opposed to using them only in place of others. */
+    boolean isLive() {
+        return role != Role.FALLBACK && role != Role.SPARE;
     }
 
     ByteSource withRole(Role newRole) {

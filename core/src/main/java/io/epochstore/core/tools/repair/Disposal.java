@@ -63,13 +63,17 @@ final class Disposal {
     boolean isDead(ChunkExtent extent) {
         var entry = new PackRow.LiveExtent(extent.segmentId(), extent.startOffset(), extent.length());
         return isDead(extent.chunk())
-                || (tables.isOrdered()
-                        && tables.findLossCause(Table.EXTENTS.encodeKey(extent.segmentId(), extent.getEndOffset()))
-                                .isEmpty())
+                || (tables.isOrdered() && !mayLackRow(extent))
                 || (extent.chunk() instanceof PackKey key
                         && streamPages(key)
                                 .anyMatch(page -> page.coversSegment(extent.segmentId())
                                         && !page.liveExtents().contains(entry)));
+    }
+
+    /** Returns whether a damaged table chunk may have held the row of {@code extent}. */
+    boolean mayLackRow(ChunkExtent extent) {
+        return tables.findLossCause(Table.EXTENTS.encodeKey(extent.segmentId(), extent.getEndOffset()))
+                .isPresent();
     }
 
     private Stream<PackRow> streamPages(PackKey key) {

@@ -96,7 +96,9 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
 
     @Override
     public void dropSource(ByteSource source) {
-        if (source.role() != ByteSource.Role.LOST && !(source.getKey() instanceof PackKey)) {
+        if (source.role() != ByteSource.Role.LOST
+                && source.role() != ByteSource.Role.SPARE
+                && !(source.getKey() instanceof PackKey)) {
             source.range().listCopies().forEach(disposal::discardObject);
         }
     }

@@ -33,19 +33,21 @@ final class Inventory {
     private final Map<ChunkKey, Long> systemChunkSizes = new LinkedHashMap<>();
     private final NavigableMap<Long, BinaryWriter> encodedKeysBySegment = new TreeMap<>();
     private final Set<ChunkKey> abandonedKeys = ConcurrentHashMap.newKeySet();
-    private final Set<Long> skippedEpochs = ConcurrentHashMap.newKeySet();
+    private final RestorePoints restorePoints;
     private boolean complete;
 
-    Inventory(RepairContext context, long latestEpoch) {
+    Inventory(RepairContext context, long latestEpoch, RestorePoints restorePoints) {
+        this.restorePoints = restorePoints;
         this.context = context;
         this.latestEpoch = latestEpoch;
     }
 
-    /** Lists all epochs in parallel, unless that has been done. Blocks. */
+    /** Lists all epochs except the skipped ones in parallel, unless that has been done. Blocks. */
     void listStore() {
         if (!complete) {
             context.forEachInParallel(
                     LongStream.rangeClosed(Format.FIRST_EPOCH, latestEpoch)
+                            .filter(epoch -> !restorePoints.isSkipped(epoch))
                             .boxed()
                             .toList(),
                     this::listEpoch);
@@ -58,9 +60,9 @@ final class Inventory {
         return complete;
     }
 
-    /** Returns whether an epoch record marks {@code key} or skips its epoch. A fenced owner can create such a chunk after its collection. */
+    /** Returns whether an epoch record marks {@code key}. A fenced owner can create such a chunk after its collection. */
     boolean isAbandoned(ChunkKey key) {
-        return abandonedKeys.contains(key) || skippedEpochs.contains(key.epoch());
+        return abandonedKeys.contains(key);
     }
 
     /** Thread-safe. */
@@ -91,8 +93,14 @@ final class Inventory {
 
     /** Removes the segment chunks of {@code segmentId}, and returns them. */
     List<SegmentChunkKey> takeSegmentChunks(long segmentId) {
+        List<SegmentChunkKey> keys = listSegmentChunks(segmentId);
+        encodedKeysBySegment.remove(segmentId);
+        return keys;
+    }
+
+    List<SegmentChunkKey> listSegmentChunks(long segmentId) {
         List<SegmentChunkKey> keys = new ArrayList<>();
-        BinaryWriter encoded = encodedKeysBySegment.remove(segmentId);
+        BinaryWriter encoded = encodedKeysBySegment.get(segmentId);
         var reader = new BinaryReader("listed keys", encoded == null ? new byte[0] : encoded.toByteArray());
         while (reader.hasRemaining()) {
             keys.add(ChunkKey.readFrom(reader, context.getContainerId(), SegmentChunkKey.class));
@@ -104,7 +112,6 @@ final class Inventory {
         context.listKeys(ChunkKey.formatEpochPrefix(context.getContainerId(), epoch), this::addKey);
         try {
             Optional<EpochRecord> stored = EpochRecord.read(context.getStore(), epoch);
-            stored.filter(EpochRecord::isSkipped).ifPresent(_ -> skippedEpochs.add(epoch));
             stored.stream()
                     .flatMap(epochRecord -> epochRecord.snapshot().garbage().stream())
                     .filter(range -> !(range.firstKey() instanceof JournalKey || range.firstKey() instanceof LogKey))

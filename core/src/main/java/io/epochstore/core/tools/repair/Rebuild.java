@@ -12,6 +12,7 @@ import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
@@ -56,6 +57,7 @@ final class Rebuild {
     private final RowCodec codec;
     private final JournalSalvage journal;
     private final LogSalvage log;
+    private final RestorePoints restorePoints;
     private final Inventory inventory;
     private final TableSalvage tables;
     private final EpochWriter writer;
@@ -74,7 +76,8 @@ final class Rebuild {
         codec = new RowCodec(context.getContainerId());
         journal = new JournalSalvage(context, fencedEpoch);
         log = new LogSalvage(context, journal);
-        inventory = new Inventory(context, fencedEpoch);
+        restorePoints = new RestorePoints(context, fencedEpoch);
+        inventory = new Inventory(context, fencedEpoch, restorePoints);
         tables = new TableSalvage(context, journal, log, inventory, options.tables());
         writer = new EpochWriter(context, fencedEpoch + 1, options.tables());
         output = writer.newBatch();
@@ -130,10 +133,22 @@ final class Rebuild {
     }
 
     private ExtentRebuilder createExtentRebuilder(Set<String> unreliableKeys) {
+        var spareKeys = new Inventory(context, fencedEpoch, restorePoints);
+        if (!unreliableKeys.isEmpty()
+                || context.getDamage().keySet().stream()
+                        .anyMatch(key ->
+                                key instanceof PackKey || key instanceof SegmentChunkKey || key instanceof LogKey)) {
+            spareKeys.listStore();
+        }
         var resolver = new SourceResolver(
-                context, disposal, log, key -> !unreliableKeys.isEmpty() && unreliableKeys.contains(key.format()));
+                context,
+                disposal,
+                log,
+                restorePoints,
+                new SpareChunks(context, spareKeys),
+                key -> !unreliableKeys.isEmpty() && unreliableKeys.contains(key.format()));
         if (!inventory.isComplete()) {
-            // Intact metadata names every other copy of a damaged object's bytes.
+            // These chunks may hold bytes that only a lost log chunk describes.
             Streams.concat(
                             journal.getState().intents().stream(),
                             journal.streamMarkedDataChunks(),

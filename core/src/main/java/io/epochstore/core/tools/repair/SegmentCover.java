@@ -103,7 +103,9 @@ final class SegmentCover {
     private void mergeSources(List<ByteSource> added) {
         Map<List<?>, ByteSource> distinct = new LinkedHashMap<>();
         for (ByteSource source : Iterables.concat(sources, added)) {
-            segment.raiseLength(source.range().getEndOffset());
+            if (source.role() != Role.SPARE) {
+                segment.raiseLength(source.range().getEndOffset());
+            }
             distinct.merge(
                     List.of(source.range(), source.startOffset(), source.isReadable()),
                     source,
@@ -117,7 +119,7 @@ final class SegmentCover {
     /** Only a truncation leaves leading bytes without an unmarked source. */
     private void skipTruncatedBytes(long limitOffset) {
         long firstLiveOffset = sources.stream()
-                .filter(source -> source.role() != Role.FALLBACK && source.endOffset() > offset)
+                .filter(source -> source.isLive() && source.endOffset() > offset)
                 .mapToLong(ByteSource::startOffset)
                 .reduce(Math.min(limitOffset, output.findFirstUnknownOffset(segment.getId())), Math::min);
         segment.assumeTruncation(firstLiveOffset);
@@ -160,7 +162,7 @@ final class SegmentCover {
         Set<StoredRange> duplicated = new HashSet<>();
         ByteSource furthest = null;
         for (ByteSource source : sources) {
-            if (source.role() == Role.FALLBACK) {
+            if (!source.isLive()) {
                 continue;
             }
             if (furthest != null && source.startOffset() < furthest.endOffset()) {

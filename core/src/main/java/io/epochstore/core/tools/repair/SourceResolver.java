@@ -28,15 +28,25 @@ final class SourceResolver {
     private final RepairContext context;
     private final Disposal disposal;
     private final LogSalvage log;
+    private final RestorePoints restorePoints;
+    private final SpareChunks spareChunks;
     private final Predicate<ChunkKey> isUnreliable;
     private final RangeReader reader;
     private final Set<ChunkKey> corruptFooterKeys = ConcurrentHashMap.newKeySet();
 
     /** Creates a resolver that verifies the payload of each damaged chunk, and of each for which {@code isUnreliable} holds. */
-    SourceResolver(RepairContext context, Disposal disposal, LogSalvage log, Predicate<ChunkKey> isUnreliable) {
+    SourceResolver(
+            RepairContext context,
+            Disposal disposal,
+            LogSalvage log,
+            RestorePoints restorePoints,
+            SpareChunks spareChunks,
+            Predicate<ChunkKey> isUnreliable) {
         this.context = context;
         this.disposal = disposal;
         this.log = log;
+        this.restorePoints = restorePoints;
+        this.spareChunks = spareChunks;
         this.isUnreliable = isUnreliable.or(context::isDamaged);
         this.reader =
                 new RangeReader(context.getStore(), context.getEnvironment().scheduler());
@@ -65,7 +75,33 @@ final class SourceResolver {
         page.packedExtents().forEach(extent -> lookups.add(() -> resolveExtent(extent)));
         page.sections().forEach(section -> lookups.add(() -> resolveSection(section)));
         context.mapInParallel(lookups, Supplier::get).forEach(sources::addAll);
+        List<ByteSource> damaged =
+                sources.stream().filter(source -> source.role() == Role.DAMAGED).toList();
+        if (!damaged.isEmpty()) {
+            List<ChunkExtent> spares = spareChunks.findExtents(
+                    page.segmentId(),
+                    damaged.stream().mapToLong(ByteSource::startOffset).min().orElseThrow(),
+                    damaged.stream().mapToLong(ByteSource::endOffset).max().orElseThrow(),
+                    rowKeys);
+            context.mapInParallel(spares, spare -> resolveSpare(spare, damaged)).forEach(sources::addAll);
+        }
         return sources;
+    }
+
+    /** Returns the parts of {@code spare} that can replace bytes of the {@code damaged} sources. */
+    private List<ByteSource> resolveSpare(ChunkExtent spare, List<ByteSource> damaged) {
+        List<ByteSource> parts = new ArrayList<>();
+        for (ByteSource readable :
+                verifySource(ByteSource.of(new StoredRange.Checkpointed(spare), Role.SPARE, Optional.empty()))) {
+            for (ByteSource original : damaged) {
+                long startOffset = Math.max(readable.startOffset(), original.startOffset());
+                long endOffset = Math.min(readable.endOffset(), original.endOffset());
+                if (startOffset < endOffset && restorePoints.canReplace(spare.chunk(), original.getKey())) {
+                    parts.add(readable.slice(startOffset, endOffset));
+                }
+            }
+        }
+        return parts;
     }
 
     /** Returns the extents of a chunk that no row is known to reference. Only a corrupt footer of an unmarked one is damage. */
@@ -114,6 +150,10 @@ final class SourceResolver {
     }
 
     private List<ByteSource> resolveExtent(ChunkExtent extent) {
+        if (restorePoints.precedesRestore(extent.chunk())
+                && (disposal.isDead(extent) || !disposal.mayLackRow(extent))) {
+            return List.of();
+        }
         return verifySource(
                 ByteSource.of(new StoredRange.Checkpointed(extent), classifyExtent(extent), Optional.empty()));
     }
@@ -140,7 +180,7 @@ final class SourceResolver {
             return List.of(source);
         }
         List<ByteSource> parts = new ArrayList<>();
-        boolean live = source.role() != Role.FALLBACK;
+        boolean live = source.isLive();
         if (live) {
             parts.add(source.withRole(Role.DAMAGED));
         }
@@ -160,7 +200,7 @@ final class SourceResolver {
                 parts.add(source.slice(boundaries.getFirst(), boundaries.getLast()));
                 return;
             } catch (CorruptObjectException failure) {
-                if (source.role() != Role.FALLBACK) {
+                if (source.isLive()) {
                     context.addDamage(failure);
                 }
                 divisible &= !failure.isMissing() && !failure.isRefused();

@@ -1,0 +1,49 @@
+package io.epochstore.core.tools.repair;
+
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.recovery.EpochRecord;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.LongStream;
+
+/**
+ * The epochs at which a restore has discarded a history. A chunk up to such an epoch may hold bytes of that history, whose
+ * segment ids and offsets the later epochs reuse. Thread-safe.
+ */
+final class RestorePoints {
+    private final NavigableSet<Long> skippedEpochs = new ConcurrentSkipListSet<>();
+
+    /** Also contains the epochs whose record is damaged. */
+    private final NavigableSet<Long> possiblySkippedEpochs = new ConcurrentSkipListSet<>();
+
+    /** Reads the epoch records up to {@code latestEpoch}. Blocks. */
+    RestorePoints(RepairContext context, long latestEpoch) {
+        context.forEachInParallel(
+                LongStream.rangeClosed(Format.FIRST_EPOCH, latestEpoch).boxed().toList(), epoch -> {
+                    Optional<Boolean> skipped = EpochRecord.readUnlessDamaged(context.getStore(), epoch)
+                            .map(EpochRecord::isSkipped);
+                    if (skipped.orElse(true)) {
+                        possiblySkippedEpochs.add(epoch);
+                    }
+                    if (skipped.orElse(false)) {
+                        skippedEpochs.add(epoch);
+                    }
+                });
+    }
+
+    boolean isSkipped(long epoch) {
+        return skippedEpochs.contains(epoch);
+    }
+
+    boolean precedesRestore(ChunkKey key) {
+        return skippedEpochs.ceiling(key.epoch()) != null;
+    }
+
+    /** Returns whether {@code spare} has the same bytes as the live chunk {@code original}, wherever both have some. */
+    boolean canReplace(ChunkKey spare, ChunkKey original) {
+        Long restoreEpoch = possiblySkippedEpochs.ceiling(spare.epoch());
+        return restoreEpoch == null || restoreEpoch >= original.epoch();
+    }
+}

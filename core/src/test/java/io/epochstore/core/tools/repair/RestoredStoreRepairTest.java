@@ -1,0 +1,126 @@
+package io.epochstore.core.tools.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.ListedEpoch;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.knownbug.KnownBug;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Repairs of a store whose data chunks and metadata are from backups of different ages. */
+class RestoredStoreRepairTest {
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void unreferencedChunkReplacesAMissingOne(boolean hasOlderMetadata, boolean acceptsRestoreFirst) {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            if (hasOlderMetadata) {
+                fixture.appendText("###");
+            }
+            cluster.await(fixture.owner.container().compactNow());
+            fixture.collectGarbage();
+            Map<String, byte[]> newer = Map.copyOf(cluster.getObjects());
+            restoreStore(fixture, hasOlderMetadata ? older : newer, hasOlderMetadata ? newer : older);
+            if (acceptsRestoreFirst) {
+                acceptRestore(fixture, 1);
+                fixture.owner.process().kill();
+            }
+
+            assertThat(fixture.repairOnce().lostRanges()).isEmpty();
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
+        });
+    }
+
+    /** The discarded chunk is of the restored epoch or of a skipped one. A damaged record makes the repair use all listed chunks. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void chunkOfADiscardedHistoryReplacesNoLaterBytes(long discardedEpoch, boolean damagesJournal) {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            if (discardedEpoch == 2) {
+                fixture.replaceOwner();
+            }
+            restoreStore(fixture, older, appendAndBackUp(fixture, "######"));
+            acceptRestore(fixture, discardedEpoch);
+            fixture.writer.lastSequence--;
+            fixture.appendText("bbb");
+            cluster.await(fixture.owner.container().collectNow());
+            fixture.owner.process().kill();
+            var version = cluster.recoverVersion();
+            fixture.damageObject(
+                    version.metadata()
+                            .scanAllExtents()
+                            .toList()
+                            .getLast()
+                            .chunk()
+                            .format(),
+                    InjectedDamage.Kind.DELETE);
+            if (damagesJournal) {
+                fixture.damageObject(
+                        version.journal()
+                                .getJournalKey(version.journal().offset())
+                                .format(),
+                        InjectedDamage.Kind.FLIP_LAST_BYTE);
+            }
+
+            assertThat(cluster.runRepair())
+                    .flatExtracting(RepairReport::lostRanges)
+                    .singleElement()
+                    .returns(3L, FsckReport.LostRange::startOffset)
+                    .returns(6L, FsckReport.LostRange::endOffset);
+            fixture.replaceOwner();
+            assertThat(fixture.getInfo().length()).isEqualTo(6);
+        });
+    }
+
+    @Test
+    void lossOfTheTablesBeforeAnAuditRestoresNoDiscardedBytes() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            restoreStore(fixture, appendAndBackUp(fixture, "aaa"), appendAndBackUp(fixture, "###"));
+            acceptRestore(fixture, 1);
+            fixture.writer.lastSequence--;
+            fixture.appendText("bbb");
+            cluster.await(fixture.owner.container().collectNow());
+            fixture.owner.process().kill();
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+            fixture.repairOnce();
+            String text = fixture.readText(0, Long.MAX_VALUE);
+
+            KnownBug.expectFailure(
+                    "bug-repair-restores-discarded-bytes",
+                    () -> assertThat(text).isEqualTo("aaabbb"));
+        });
+    }
+
+    private static Map<String, byte[]> appendAndBackUp(RepairTest.Fixture fixture, String text) {
+        fixture.appendText(text);
+        fixture.collectGarbage();
+        return Map.copyOf(fixture.cluster.getObjects());
+    }
+
+    private static void restoreStore(
+            RepairTest.Fixture fixture, Map<String, byte[]> metadata, Map<String, byte[]> data) {
+        fixture.owner.process().kill();
+        fixture.cluster.sleepMillis(1000);
+        Map<String, byte[]> objects = fixture.cluster.getObjects();
+        objects.clear();
+        objects.putAll(Maps.filterKeys(metadata, key -> !isDataChunk(key)));
+        objects.putAll(Maps.filterKeys(data, RestoredStoreRepairTest::isDataChunk));
+    }
+
+    private static boolean isDataChunk(String key) {
+        return key.contains("/pack/") || key.contains("/segment/");
+    }
+
+    private static void acceptRestore(RepairTest.Fixture fixture, long listedEpoch) {
+        fixture.owner = fixture.cluster.startNode(
+                TakeoverHint.NONE.withListedEpoch(new ListedEpoch(listedEpoch, /* restoreAccepted= */ true)));
+        fixture.cluster.waitForState(fixture.owner, ContainerStatus.State.SERVING);
+    }
+}
