@@ -22,7 +22,7 @@ PUT counts only if a later GET finds no fence. Any number of seals may now be lo
 both fences, or a seal and a fence in each of two buckets. More objects raise that number, and no rule removes it.
 
 **Cost.** One more round trip for each journal record, and for each commit in three log buckets. With one copy, a second GET in the same round. A failover takes two
-more round trips, and leaves two to four permanent objects of 45 bytes. Against an owner that still writes, it became faster: 20 round trips and 1,048 requests.
+more round trips, and leaves two to four permanent objects of 45 bytes. Its simulated median rose from 377 to 454 ms.
 A handoff has no fence. Latency on real processes was not measured.
 
 **Also fixed.** The later third copies made more commits use a journal record. A contender read such a slot in one bucket only, tried to copy it, and stopped if its

@@ -14,7 +14,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Lost permanent log seal | [Fixed](bug-lost-log-seal.md) | Also [with a second loss in the journal](bug-lost-log-seal-and-journal-slot.md), and for [overwritten seals](bug-minio-read-error-overwrites-seal.md) |
 | Two owners of one epoch | [Open](bug-two-owners-after-two-losses.md) | Reproduced in a simulated test |
 | Replaced epoch record unprotects seals | [Fixed](bug-replaced-record-unprotects-seals.md) | |
-| Run of lost slots passes for the end | [Partly open](bug-lost-run-of-slots.md) | Fixed up to 32 log slots. A longer run is reported, but offsets are reused |
+| Run of lost slots passes for the end | [Partly open](bug-lost-run-of-slots.md) | Fixed for one run of any length. Open if the records of the progress are lost too |
 | Distributed MinIO passes the store check behind a proxy | Open | Not tried |
 | Bucket settings are checked only at start-up | [Fixed](bug-unchecked-buckets.md) | Except for a bucket that is accepted as unsafe |
 | Tools read one copy of a damaged extent | [Fixed](bug-repair-ignores-intact-copies.md) | |

@@ -234,6 +234,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
 
     @Override
     public void onCommitted(LiveChunk chunk, long latencyNanos) {
+        new LogConfirmer(context, versions).recordCommit(chunk.getHeader().key().offset() + 1);
         tails.onCommitted(chunk);
         background.onCommitted(chunk);
         load.recordCommit(chunk.getHeader());

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.EpochEnd;
 import io.epochstore.core.format.journal.EpochPlacement;
+import io.epochstore.core.format.journal.JournalProgress;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -91,7 +92,8 @@ final class EpochRecovery {
             return Optional.of(loadFirstState(List.of()));
         }
         verifyLogNotRetired(hint);
-        scanLog(scanJournal(hint), () -> log.scan(restrictHint(hint).logOffset()));
+        JournalState earlierState = scanJournal(hint);
+        runBoth(() -> scanLog(earlierState, () -> log.scan(restrictHint(hint).logOffset())), this::readJournalProgress);
         long firstUnwritten = log.findFirstUnwritten();
         // Without seals, a slot is part of the log only if no contender can end the log below it.
         long endOffset = logSequence
@@ -224,8 +226,16 @@ final class EpochRecovery {
      * read after its fence, so that no seal is sent to a committed slot, which a defective store could replace.
      */
     private void createFences() {
-        new Fences().ensureCreated(store, epochRecord.snapshot().getJournalFence());
+        runBoth(
+                () -> new Fences().ensureCreated(store, epochRecord.snapshot().getJournalFence()),
+                this::readJournalProgress);
         runBoth(logSequence::createFence, journal::scanNewSlots);
+    }
+
+    /** Must follow a scan of the journal, and precede another, since the owner may still write. */
+    private void readJournalProgress() {
+        journal.advanceProvenOffset(
+                JournalProgress.findRequiredEnd(store, scheduler, epochRecord.snapshot(), journal.getTailOffset()));
     }
 
     /** A retired bucket reports every slot as absent, which says nothing about the end of the log. */

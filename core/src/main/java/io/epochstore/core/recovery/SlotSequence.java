@@ -1,5 +1,6 @@
 package io.epochstore.core.recovery;
 
+import io.epochstore.core.format.journal.JournalProgress;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -98,7 +99,7 @@ interface SlotSequence<T> {
 
         @Override
         public int getProbeDistance() {
-            return Format.SNAPSHOT_INTERVAL / 2;
+            return JournalProgress.INTERVAL;
         }
 
         @Override

@@ -17,6 +17,7 @@ import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.Slot;
@@ -86,6 +87,26 @@ class JournalLossTest {
             assertThat(cluster.await(first.getTermination()).reason()).isEqualTo(Termination.Reason.FENCED);
             assertThat(cluster.readAll(second, writer)).isEqualTo("acknowledged");
             release.complete(null);
+        });
+    }
+
+    @Test
+    void logOfOneCopyCommitsAtMostAWindowBeyondItsJournal() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("a");
+            CompletableFuture<Void> release = cluster.holdCreates("a", "/journal/");
+            Writer writer = cluster.createSegment(owner, "truck");
+            int sequence = 1;
+            while (cluster.findKeys("/log/").size() < Format.LOG_WINDOW) {
+                cluster.append(owner, writer.newAppend(sequence++, "x"));
+            }
+
+            CompletableFuture<Long> append = cluster.startAppend(owner, writer.newAppend(sequence, "x"));
+            cluster.sleepMillis(2000);
+
+            assertThat(append).isNotDone();
+            release.complete(null);
+            assertThat(cluster.await(append)).isEqualTo(sequence - 1);
         });
     }
 
@@ -240,6 +261,7 @@ class JournalLossTest {
                 .keySet()
                 .removeIf(key ->
                         ChunkKey.parse(key).orElseThrow() instanceof JournalKey slot && slot.offset() >= lostOffset);
+        cluster.getObjects().keySet().removeIf(key -> key.contains("/progress/"));
         removeTaggedFields(cluster, EpochRecord.read(store, 1).orElseThrow());
         return lostOffset;
     }

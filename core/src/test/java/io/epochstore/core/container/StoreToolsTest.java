@@ -145,6 +145,7 @@ class StoreToolsTest {
                     .containsOnly(
                             "EpochRecord",
                             "FenceKey",
+                            "ProgressKey",
                             "Sealed",
                             "JournalContent",
                             "LogContent",

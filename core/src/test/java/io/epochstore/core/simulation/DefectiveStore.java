@@ -19,7 +19,7 @@ final class DefectiveStore extends ForwardingObjectStore {
     enum Defect {
         /** Reports a log chunk as created, but stores nothing. */
         LOSES_LOG_CHUNKS,
-        /** Reports every create of a log slot as successful, and fences as absent, so an owner does not notice a seal. */
+        /** Reports every create of a log slot or a later journal slot than the first as successful, and fences as absent, so an owner does not notice a seal. */
         HIDES_SEALS,
         /** Reports epoch records and first journal slots as absent to existence probes, so a zombie confirms its ownership. */
         HIDES_LATER_EPOCHS,
@@ -53,7 +53,8 @@ final class DefectiveStore extends ForwardingObjectStore {
             IntStream.range(0, 150).forEach(_ -> delegate.list(ChunkKey.formatContainerPrefix(0), null));
         }
         CreateResult result = delegate.create(key, content);
-        return defect == Defect.HIDES_SEALS && logSlot ? CreateResult.CREATED : result;
+        boolean sealableSlot = logSlot || (key.contains("/journal/") && !isFirstJournalSlot(key));
+        return defect == Defect.HIDES_SEALS && sealableSlot ? CreateResult.CREATED : result;
     }
 
     @Override

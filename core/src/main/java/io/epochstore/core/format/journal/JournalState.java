@@ -9,6 +9,7 @@ import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.ProgressKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TaggedFields;
 import java.util.List;
@@ -94,6 +95,10 @@ public record JournalState(
     /** Returns the key of this epoch's journal slot {@code slotOffset}. */
     public JournalKey getJournalKey(long slotOffset) {
         return placement.getJournalKey(containerId, epoch, slotOffset);
+    }
+
+    ProgressKey getProgressKey(long index) {
+        return new ProgressKey(containerId, epoch, index, placement.journalBucket());
     }
 
     public FenceKey getJournalFence() {

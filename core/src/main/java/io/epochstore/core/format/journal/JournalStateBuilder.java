@@ -91,6 +91,9 @@ final class JournalStateBuilder {
         inheritLog(end);
         intents.forEach(key -> markRange(key, 1, 0));
         markSlots(base.getJournalKey(JournalState.FIRST_SLOT + 1), end.journalLimit(), end.seals());
+        if (end.journalLimit() >= JournalProgress.INTERVAL) {
+            markRange(base.getProgressKey(1), end.journalLimit() / JournalProgress.INTERVAL, 0);
+        }
         base.listLogCopies(end.logEnd()).forEach(copy -> markSlots(copy, end.logLimit(), end.seals()));
         return new JournalState(
                 base.containerId(),

@@ -142,6 +142,7 @@ public final class JournalWriter {
         JournalKey key = newState.getJournalKey(newState.offset());
         byte[] content =
                 JournalCodec.encode(store.clusterId(), key, new JournalRecord.Delta(edits, timeMillis), newState);
+        JournalProgress.createMarkers(store, environment.scheduler(), newState);
         SlotWriter.writeSlot(store, key, Unpooled.wrappedBuffer(content));
         // The first record permits no acknowledgement and no deletion that a successor could contradict.
         if (key.offset() > JournalState.FIRST_SLOT) {

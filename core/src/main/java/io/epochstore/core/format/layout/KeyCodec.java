@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 final class KeyCodec {
     private static final Pattern KEY_PATTERN =
             Pattern.compile("c(?<container>\\d+)/(?:epoch/E(?<record>\\d+)|E(?<epoch>\\d+)/"
-                    + "(?:(?<kind>journal|log|pack|table|fence)/O(?<offset>\\d+)"
+                    + "(?:(?<kind>journal|log|pack|table|fence|progress)/O(?<offset>\\d+)"
                     + "|segment/(?<segment>\\d+)/O(?<start>\\d+)-(?<serial>\\d+)))(?:\\.b\\d+)?");
 
     /** Set in the kind byte of a key that is followed by its bucket. */
@@ -100,7 +100,8 @@ final class KeyCodec {
         long epoch = reader.readVarLong();
         return switch (kind) {
             case EPOCH -> new EpochKey(containerId, epoch);
-            case JOURNAL, LOG, PACK, TABLE, FENCE -> SystemChunkKey.of(kind, containerId, epoch, reader.readVarLong());
+            case JOURNAL, LOG, PACK, TABLE, FENCE, PROGRESS ->
+                SystemChunkKey.of(kind, containerId, epoch, reader.readVarLong());
             case SEGMENT ->
                 new SegmentChunkKey(
                         containerId, epoch, reader.readVarLong(), reader.readVarLong(), reader.readVarLong());

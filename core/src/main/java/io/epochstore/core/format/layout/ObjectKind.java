@@ -16,7 +16,8 @@ public enum ObjectKind {
     BUCKET_RECORD(11),
     BUCKET_IDENTITY(12),
     OWNER(13),
-    FENCE(14);
+    FENCE(14),
+    PROGRESS(15);
 
     private final int code;
 

@@ -4,7 +4,8 @@ import io.epochstore.objectstore.BucketLayout;
 import java.util.Locale;
 
 /** The key of a chunk of a system segment. Offsets count chunks from 0 in each epoch, so the next key is computable. */
-public sealed interface SystemChunkKey extends ChunkKey permits JournalKey, LogKey, PackKey, TableKey, FenceKey {
+public sealed interface SystemChunkKey extends ChunkKey
+        permits JournalKey, LogKey, PackKey, TableKey, FenceKey, ProgressKey {
     long offset();
 
     @Override
@@ -18,6 +19,7 @@ public sealed interface SystemChunkKey extends ChunkKey permits JournalKey, LogK
             case PACK -> new PackKey(containerId, epoch, offset);
             case TABLE -> new TableKey(containerId, epoch, offset);
             case FENCE -> new FenceKey(containerId, epoch, offset, HASHED);
+            case PROGRESS -> new ProgressKey(containerId, epoch, offset);
             case CLUSTER, EPOCH, SEGMENT, SEAL, RETENTION_PAUSE, ENSEMBLE, BUCKET_RECORD, BUCKET_IDENTITY, OWNER ->
                 throw new IllegalArgumentException("kind " + kind + " is not a system segment");
         };

@@ -14,6 +14,7 @@ import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.ProgressKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
@@ -120,6 +121,7 @@ public final class KeyClassifier {
         return switch (key) {
             case EpochKey _, FenceKey _ -> KeyStatus.PERMANENT;
             case JournalKey slot -> slot.epoch() == journal.epoch() ? KeyStatus.LIVE : classifyDeadSlot(slot);
+            case ProgressKey marker -> classifyReference(marker.epoch() == journal.epoch());
             case LogKey slot ->
                 journal.isLiveLog(slot) || isKeptAsDamaged(slot) ? KeyStatus.LIVE : classifyDeadSlot(slot);
             case TableKey table ->

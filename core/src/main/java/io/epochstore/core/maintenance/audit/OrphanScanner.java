@@ -45,6 +45,7 @@ final class OrphanScanner {
      */
     void auditFencedEpoch(long epoch) {
         auditSystemSegments(epoch);
+        auditPrefix(ChunkKey.formatEpochPrefix(store.containerId(), epoch) + "progress/");
         if (context.host()
                 .readDurable(version -> KeyClassifier.isSuccessorRepaired(version.metadata(), store, epoch))) {
             return;

@@ -12,6 +12,7 @@ import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.ProgressKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.TableKey;
@@ -74,10 +75,10 @@ public final class ObjectDecoder {
                 describeSlot(
                         new LogReader(store).readSlot(slot),
                         written -> describeLog(written.content().header()));
-            case FenceKey fence ->
+            case FenceKey _, ProgressKey _ ->
                 objects.readBytes(key.format(), ByteRange.all()).map(bytes -> {
-                    Envelope.decode(cluster.clusterId(), fence, bytes).expectEnd();
-                    return fence;
+                    Envelope.decode(cluster.clusterId(), key, bytes).expectEnd();
+                    return (Record) key;
                 });
             case TableKey table ->
                 objects.readBytes(key.format(), ByteRange.all()).map(bytes -> decodeTable(table, bytes));

@@ -8,6 +8,7 @@ import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.ProgressKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.recovery.EpochRecord;
 import java.util.ArrayList;
@@ -49,10 +50,19 @@ final class SlotDisposal {
                 .filter(key -> !seals.contains(key) && !key.equals(firstSlot))
                 .forEach(disposal::discardObject);
         log.getWrittenKeys().forEach(disposal::discardObject);
+        discardProgressMarkers(journal.getSlots());
+    }
+
+    private void discardProgressMarkers(SurvivingSlots<JournalRecord> journal) {
+        SystemChunkKey slot = journal.getKey(JournalState.FIRST_SLOT + 1);
+        context.listSiblingKeys(
+                new ProgressKey(slot.containerId(), slot.epoch(), 0, slot.bucket()),
+                (key, _) -> disposal.discardObject(key));
     }
 
     /** Handles the damaged records and seals, and the listed slots, of the epochs before {@code latestEpoch}. Blocks. */
     void disposeOfEarlierEpochs(long latestEpoch, Inventory inventory) {
+        inventory.streamKeys(ProgressKey.class).forEach(disposal::discardObject);
         Map<Long, List<SystemChunkKey>> slotsByEpoch = new TreeMap<>();
         Streams.concat(context.getDamage().keySet().stream(), inventory.streamKeys(SystemChunkKey.class))
                 .forEach(key -> {
@@ -115,6 +125,7 @@ final class SlotDisposal {
                     .flatMap(offset -> slots.listCopies(offset).stream())
                     .forEach(disposal::discardObject);
         }
+        discardProgressMarkers(journal);
         // No record has marked the journal of that epoch. The slots below its seals fence nobody.
         journal.getSeals().tailSet(journal.getProvenOffset()).stream()
                 .limit(1)

@@ -11,6 +11,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.journal.JournalEdit;
+import io.epochstore.core.format.journal.JournalProgress;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -22,6 +23,7 @@ import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.ContainerInspector;
+import io.epochstore.core.tools.inspect.ObjectDecoder;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
@@ -331,8 +333,24 @@ class LostTailTest {
         });
     }
 
-    /** Leaves slots 0 and 1, and {@link #SURVIVOR_COUNT} slots after the run. */
+    /** Like {@link #loseRun}, and also loses the markers and records that show the progress of the journal and the log. */
     private static SystemChunkKey loseUndetectedRun(RepairCluster cluster, CrashedOwner owner, boolean inJournal) {
+        cluster.getObjects().keySet().removeIf(key -> key.contains("/progress/"));
+        if (!inJournal) {
+            var decoder = new ObjectDecoder(
+                    cluster.store.getBackingStore(), RepairCluster.CLUSTER, cluster.environment.scheduler());
+            LongStream.range(2, owner.journalEnd().offset())
+                    .mapToObj(owner.journalEnd()::withOffset)
+                    .dropWhile(key -> !(decoder.decodeMetadata(key).orElseThrow()
+                                    instanceof ObjectDecoder.JournalContent(long _, JournalRecord.Delta delta)
+                            && delta.edits().stream().anyMatch(JournalEdit.CommitLog.class::isInstance)))
+                    .forEach(key -> cluster.getObjects().remove(key.format()));
+        }
+        return loseRun(cluster, owner, inJournal);
+    }
+
+    /** Leaves slots 0 and 1, and {@link #SURVIVOR_COUNT} slots after the run. */
+    private static SystemChunkKey loseRun(RepairCluster cluster, CrashedOwner owner, boolean inJournal) {
         SystemChunkKey end = inJournal ? owner.journalEnd() : owner.logEnd();
         SystemChunkKey survivorEnd = loseSlots(cluster, end, (int) end.offset() - 2 - owner.length(), 0);
         return loseSlots(cluster, survivorEnd, UNDETECTED_RUN_LENGTH, SURVIVOR_COUNT);
@@ -350,8 +368,41 @@ class LostTailTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void longRunOfUnreportedSlotsStopsTheTakeover(boolean inJournal) {
+        runScenario(0, cluster -> {
+            CrashedOwner owner = appendAndCrash(cluster, UNDETECTED_RUN_LENGTH + SURVIVOR_COUNT, inJournal);
+            SystemChunkKey firstLost = loseRun(cluster, owner, inJournal);
+            long lastSnapshotOffset = UNDETECTED_RUN_LENGTH - UNDETECTED_RUN_LENGTH % Format.SNAPSHOT_INTERVAL;
+
+            assertTakeoverReports(
+                    cluster, TakeoverHint.NONE, inJournal ? firstLost.withOffset(lastSnapshotOffset) : firstLost);
+
+            assertThat(cluster.runRepair()).isNotEmpty();
+            assertThat(reusesOffsets(cluster, owner, TakeoverHint.NONE)).isFalse();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void longRunWithoutASurvivorStopsTheTakeover(boolean inJournal) {
+        runScenario(0, cluster -> {
+            CrashedOwner owner = appendAndCrash(cluster, 40, inJournal);
+            SystemChunkKey firstLost = inJournal
+                    ? loseSlots(cluster, owner.journalEnd(), JournalProgress.INTERVAL + 2, 0)
+                    : loseSlots(cluster, owner.logEnd(), Format.LOG_WINDOW + 1, 0);
+
+            assertTakeoverReports(cluster, TakeoverHint.NONE, firstLost);
+
+            assertFsckReports(cluster, firstLost);
+            assertThat(cluster.runRepair()).isNotEmpty();
+            assertThat(reusesOffsets(cluster, owner, TakeoverHint.NONE)).isFalse();
+        });
+    }
+
     @Test
-    void offsetsOfALongRunOfUnreportedLogChunksAreNotReused() {
+    void offsetsOfALongRunThatIsLostWithTheJournalsLastRecordsAreNotReused() {
         runScenario(0, cluster -> {
             CrashedOwner owner =
                     appendAndCrash(cluster, UNDETECTED_RUN_LENGTH + SURVIVOR_COUNT, /* checkpointsEachAppend= */ false);
