@@ -28,7 +28,10 @@ groups:
           runbook: docs/runbook.md#node-loss
 
       - alert: EpochstoreContainersUnavailable
-        expr: sum by (job) (epochstore_serving_containers) < max by (job) (epochstore_cluster_containers)
+        # The exception covers the containers of a node that is not scraped yet.
+        expr: >-
+          sum by (job) (epochstore_serving_containers) < max by (job) (epochstore_cluster_containers)
+          unless (max by (job) (epochstore_unavailable_containers) == 0 and min by (job) (epochstore_zookeeper_reachable) == 1)
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -35,7 +35,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | `FindOffset` as an end bound omits records | No bug | It rounds down, as documented. An upper bound is a missing feature |
 | Inexact damage status | [Open](bug-damage-status-is-inexact.md) | Reproduced in a test for a new epoch; no fix tried |
 | `gc status` omits deleted bytes in shared packs | [Open](bug-gc-status-omits-packed-bytes.md) | Reproduced in a test; no fix tried |
-| False critical alert, and a killed node missing from the status | Open | Not tried |
+| False critical alert, and a killed node missing from the status | Partly open | [The alert is fixed](bug-alert-for-unscraped-node.md). The status page was not tried |
 | One lookup by time differed between two old commits | Open | Not tried; its seed is unknown. It skipped nothing |
 | **Crashes and hangs** | | |
 | Starting node exits on temporary store errors | [Fixed](bug-starting-node-exits.md) | |
@@ -73,7 +73,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Some orphans stay for days | No bug | The audit's rotation deletes them, as documented |
 | Permanent objects grow with each epoch | No bug | They fence earlier owners, and their growth is documented |
 | Writer rows and empty segments stay | No bug | They last until their removal or deletion. Expiry is a missing feature |
-| Suspect interval rows are never removed | Open | Not tried. [Most takeovers now add one](bug-late-commit-dated-early.md) |
+| Suspect interval rows are never removed | [Open](bug-suspect-intervals-stay.md) | Reproduced in a test. [Most takeovers now add one](bug-late-commit-dated-early.md) |
 | Removed bytes stay in a partly truncated, quarantined or locked object | No bug | Documented: collection deletes whole objects |
 | A node overtakes `repair --object` with the next journal key | [Fixed](bug-node-overtakes-repair.md) | |
 | `repair` ignores an unreferenced copy after a restore | [Fixed](bug-repair-ignores-unreferenced-copies.md) | |

@@ -84,6 +84,8 @@ class MonitoringTest {
             assertThat(sendRequest(cluster, "GET", "/metrics").body()).doesNotContain("container_id");
             assertThat(sendRequest(cluster, "GET", "/").body())
                     .contains("6 of 6 containers serving", ">draining<", ">handoff<");
+            assertThat(readSample(cluster, "epochstore_serving_containers")).isZero();
+            assertThat(readSample(cluster, "epochstore_unavailable_containers")).isZero();
         }
     }
 

@@ -40,6 +40,35 @@ class WrongClockTest {
     }
 
     @Test
+    void suspectIntervalsOfDeletedBytesAreRemoved() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    for (int sequence = 1; sequence <= 5; sequence++) {
+                        cluster.store.setClockSkew(Duration.ofDays(-1));
+                        cluster.sleepMillis(60_000);
+                        cluster.append(container, writer.newAppend(sequence, "data"));
+                        cluster.store.setClockSkew(Duration.ZERO);
+                        cluster.sleepMillis(300_000);
+                        cluster.await(container.checkpointNow());
+                    }
+
+                    cluster.await(container.deleteSegment(writer.segmentId()));
+                    cluster.await(container.collectNow());
+
+                    List<Long> endsMillis = cluster.createInspector()
+                            .runQuery(version ->
+                                    version.metadata().scanSuspectEnds(0).toList());
+                    KnownBug.expectFailure(
+                            "bug-suspect-intervals-stay",
+                            () -> assertThat(endsMillis).isEmpty());
+                });
+    }
+
+    @Test
     void clockDisagreementPausesAgeRetention() {
         runScenario(cluster -> {
             Container container = cluster.openContainer("a");

@@ -6,6 +6,7 @@ import io.epochstore.objectstore.scheduler.StoreScheduler.Load;
 import io.epochstore.protocol.v1.DamageReport;
 import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.host.ContainerHost.ServingContainer;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /** The metrics that a scrape computes from the node's state. They cost nothing between scrapes. Not thread-safe. */
 final class StateMetrics {
@@ -53,6 +55,11 @@ final class StateMetrics {
                 () -> toNumber(node.store().getHealth() != StoreHealth.UNREACHABLE));
         addNodeGauge("cluster.containers", "The container count of the cluster", node.host()::getContainerCount);
         addNodeGauge("serving.containers", "Containers that the node serves", () -> containers.size());
+        addNodeGauge(
+                "unavailable.containers",
+                "Containers of the cluster that the node knows not to serve",
+                () -> countUnavailableContainers(
+                        coordinator.getView(), node.context().self().getIncarnation()));
         addNodeGauge("failed.containers", "Containers that the node fails to open", node.host()::countFailedContainers);
         addDamageGauge(
                 "damaged.containers",
@@ -91,6 +98,14 @@ final class StateMetrics {
                                 / 1e3)
                 .description("User and system CPU time")
                 .register(registry);
+    }
+
+    private long countUnavailableContainers(ClusterView view, long ownIncarnation) {
+        return IntStream.range(0, view.assignment().getContainersCount())
+                .filter(id -> view.getContainer(id).getOwner() == ownIncarnation
+                        ? !containers.containsKey(id)
+                        : !view.getContainer(id).getServing())
+                .count();
     }
 
     /** Samples the serving containers, and removes the series of the others. */
