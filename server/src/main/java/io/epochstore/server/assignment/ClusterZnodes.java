@@ -91,7 +91,7 @@ final class ClusterZnodes {
         if (registrationEnabled && ownRegistrationWatch.pollFired() && !session.exists(ownPath, ownRegistrationWatch)) {
             createIfAbsent(ownPath, CreateMode.EPHEMERAL, self);
         }
-        restrictOpenAcls();
+        restrictOpenAcls(view);
         Map<Long, Member> registrations = Map.of();
         if (includeRegistrations && (registrationEnabled || session.exists(membersPath, null))) {
             registrations = registrationsWatch.pollFired() || !view.hasRegistrations()
@@ -152,13 +152,20 @@ final class ClusterZnodes {
     }
 
     /** Returns when the server has answered one request. */
-    void pingServer() throws Exception {
+    void pingServer(ClusterView view) throws Exception {
         session.exists(assignmentPath, null);
-        restrictOpenAcls();
+        restrictOpenAcls(view);
     }
 
-    private void restrictOpenAcls() throws Exception {
-        aclsRestricted = aclsRestricted || (registrationEnabled && session.tryRestrictOpenAcls(clusterPath));
+    /** A live member outlasts its session, so one without a registration may lack credentials too. */
+    private void restrictOpenAcls(ClusterView view) throws Exception {
+        if (registrationEnabled && !aclsRestricted) {
+            aclsRestricted = session.tryRestrictOpenAcls(
+                    clusterPath,
+                    view.getLiveMembers().stream()
+                            .map(entry -> getMemberPath(entry.getMember().getIncarnation()))
+                            .toList());
+        }
     }
 
     /**

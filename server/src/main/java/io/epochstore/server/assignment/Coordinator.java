@@ -230,7 +230,7 @@ public final class Coordinator implements AutoCloseable {
                 if (viewOutdated.get()) {
                     return reloadView();
                 }
-                znodes.pingServer();
+                znodes.pingServer(view);
                 return view;
             });
         } catch (CoordinationException failure) {

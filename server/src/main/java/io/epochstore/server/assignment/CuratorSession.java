@@ -114,7 +114,7 @@ public final class CuratorSession implements ZooKeeperSession {
     }
 
     @Override
-    public boolean tryRestrictOpenAcls(String path) throws Exception {
+    public boolean tryRestrictOpenAcls(String path, List<String> memberPaths) throws Exception {
         if (!authenticated) {
             return true;
         }
@@ -123,11 +123,27 @@ public final class CuratorSession implements ZooKeeperSession {
         if (openZnodes.values().stream().anyMatch(stat -> stat.getEphemeralOwner() != 0)) {
             return false;
         }
+        if (!openZnodes.isEmpty() && !areRestricted(memberPaths)) {
+            return false;
+        }
         for (String openPath : openZnodes.keySet()) {
             curator.setACL().withACL(ZooDefs.Ids.CREATOR_ALL_ACL).forPath(openPath);
             LOG.info("Restricted the znode {} to the identities of this node", openPath);
         }
         return true;
+    }
+
+    private boolean areRestricted(List<String> paths) throws Exception {
+        try {
+            for (String path : paths) {
+                if (curator.getACL().forPath(path).equals(ZooDefs.Ids.OPEN_ACL_UNSAFE)) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (KeeperException.NoNodeException _) {
+            return false;
+        }
     }
 
     /** Adds children before their parent, so that the root stays open, and the next call continues, after an interruption. */

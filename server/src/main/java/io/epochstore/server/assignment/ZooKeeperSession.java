@@ -47,9 +47,10 @@ public interface ZooKeeperSession extends AutoCloseable {
 
     /**
      * Gives the znodes at and below {@code path} that anyone may access the ACL of new ones. Changes nothing and returns
-     * false if that would exclude a session without credentials that still has an ephemeral znode there.
+     * false if that could exclude a process without credentials: if an ephemeral znode there is open, or one of {@code
+     * memberPaths} is absent.
      */
-    boolean tryRestrictOpenAcls(String path) throws Exception;
+    boolean tryRestrictOpenAcls(String path, List<String> memberPaths) throws Exception;
 
     /** Makes later reads reflect every earlier write. */
     void sync(String path) throws Exception;

@@ -228,13 +228,17 @@ class CoordinatorTest {
         try (var anonymous = connectSession(ZooKeeperSecurity.NONE);
                 var authenticated = connectSession(new ZooKeeperSecurity(null, "nodes:password"))) {
             try (var _ = startCoordinator(1, RetentionPause.INITIAL)) {
-                assertThat(authenticated.tryRestrictOpenAcls("/epochstore/cluster"))
+                assertThat(authenticated.tryRestrictOpenAcls("/epochstore/cluster", List.of()))
                         .isFalse();
                 assertThat(isReadable(anonymous, "/epochstore/cluster/assignment"))
                         .isTrue();
             }
+            assertThat(authenticated.tryRestrictOpenAcls(
+                            "/epochstore/cluster", List.of("/epochstore/cluster/members/expired")))
+                    .isFalse();
 
-            assertThat(authenticated.tryRestrictOpenAcls("/epochstore/cluster")).isTrue();
+            assertThat(authenticated.tryRestrictOpenAcls("/epochstore/cluster", List.of()))
+                    .isTrue();
             assertThat(isReadable(anonymous, "/epochstore/cluster/assignment")).isFalse();
             assertThat(isReadable(authenticated, "/epochstore/cluster/assignment"))
                     .isTrue();

@@ -117,7 +117,7 @@ final class SimulatedZooKeeperSession implements ZooKeeperSession {
 
     /** The simulated ensemble has no ACLs. */
     @Override
-    public boolean tryRestrictOpenAcls(String path) {
+    public boolean tryRestrictOpenAcls(String path, List<String> memberPaths) {
         return true;
     }
 
