@@ -1,9 +1,20 @@
-# Transfers on a saturated link evict each other (open)
+# Transfers on a saturated link evicted each other (partly open)
 
 - **Found by** an independent model tester of the clients.
-- **Symptom.** Over a shared link of 100 Mbit/s, none of 40 concurrent appends of 16 MiB is acknowledged in 120 s, and a third to a half of
-  11,000 concurrent reads time out.
-- **Cause.** `EvictingBudget` takes a holder for stalled if it transfers under 1/32 of its size in the stall timeout. It evicts the largest,
-  which is nearest to completion, and that client starts again.
-- **Tried.** No fix yet. Later requests must wait for memory instead of evicting, while a client that sends single bytes must still lose it.
-- **Test.** `EvictingBudgetTest.uploadsThatShareASaturatedLinkAreNotEvicted`, an expected failure.
+- **Symptom.** Over a shared link of 100 Mbit/s, none of 40 concurrent appends of 16 MiB was acknowledged in 120 s, and a third to a half of
+  11,000 concurrent reads timed out.
+- **Cause.** `EvictingBudget` took a holder for stalled if it transferred under 1/32 of its size in the stall timeout, and evicted the largest, which
+  was nearest to completion. A request that did not fit was refused, and its resend took the link from the others. Thousands of HTTP/2 streams share
+  a connection in turn, so each had no frame for longer than the stall timeout.
+- **Fix.** On the frame transport, a request reserves its whole size once 1/256 has arrived, and its socket is not read until that fits. Streams with an
+  open window share the progress of their connection. A holder is stalled only if its rate would need over 2 minutes, the default request timeout.
+- **Result.** One run each, with all three changes: the appends took 54 s and the reads 95 s, without an eviction. The link needs 54 and 88 s.
+- **Not built.** A limit on a client's concurrent reads: those of one slow container would block the others. Waiting at each growth of a
+  request's buffer: partly received requests would fill the budget and deadlock.
+- **Cost.** An authorized client keeps 16 MiB of `requests` with 140 kB/s instead of 1 MB/s. Waiting requests poll every 100 ms, in no order.
+  Refused reads are still fetched again, 57,542 times in that run.
+- **Still open.** An append over gRPC, which includes a forwarded one, is refused instead of waiting: its stream has a window of 8 MiB before the
+  node knows its size. From the code, evictions also remain if ten appends of 16 MiB share less than about 11 Mbit/s, and for a subscriber on the
+  frame transport that receives under 256 KiB/s while `deliveries` is full.
+- **Tests.** `FrameConnectionTest.largeRequestsOnASaturatedLinkWaitForMemory`, `EvictingBudgetTest` and
+  `ListenerMemoryTest.progressOfAConnectionProtectsOnlyItsStreamsWithAnOpenWindow`. `ListenerMemoryTest.largeGrpcAppendsWaitForMemory` is an expected failure.

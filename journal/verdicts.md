@@ -66,6 +66,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A node's certificate can act as any principal | [Fixed](bug-zookeeper-holds-node-certificate.md) | For ZooKeeper's hosts. Nodes keep that right, and can write to the store anyway |
 | Revoked credentials work until a restart | No bug | Documented. Reloading and revocation lists are missing features |
 | TLS handshakes are not limited | No bug | Documented. A rate limit is a missing feature |
+| Transfers on a saturated link evict each other | [Partly open](bug-slow-transfers-evict-each-other.md) | Fixed for reads, and for appends on the frame transport |
 | One principal can delay all others | Open | Not tried, except for [replays](bug-slow-replay-blocks-other-clients.md) |
 | Existing znodes keep their open ACLs | [Fixed](bug-existing-znodes-stay-open.md) | |
 | **Leaks and other promises** | | |

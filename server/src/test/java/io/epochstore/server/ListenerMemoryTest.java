@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.FindOffsetRequest;
@@ -28,6 +29,7 @@ import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,6 +39,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Clients that stall, next to one that must still be served. Each test also checks that every charge is released. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -195,6 +199,68 @@ class ListenerMemoryTest {
         assertThat(listener.getAllocatedBytes()).isLessThan(66 << 20);
     }
 
+    @ParameterizedTest
+    @CsvSource({"700, false", "200, true"})
+    void progressOfAConnectionProtectsOnlyItsStreamsWithAnOpenWindow(int openWindowCount, boolean evictionExpected)
+            throws Exception {
+        int callCount = 700;
+        byte[] request = ReadRequest.newBuilder().setMaxLength(100_000).build().toByteArray();
+        RawConnection connection = openConnection();
+        byte[] zeroInitialWindow = {0, Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE, 0, 0, 0, 0};
+        connection.sendBytes(RawConnection.encodeFrame(Http2FrameTypes.SETTINGS, 0, 0, zeroInitialWindow));
+        for (int index = 0; index < callCount; index++) {
+            connection.startCall(SegmentServiceGrpc.getReadMethod());
+            if (index >= callCount - openWindowCount) {
+                connection.increaseWindow(2 * index + 1, 1 << 20);
+            }
+            connection.sendLastRequest(request);
+        }
+        waitUntil("the budget is full", () -> listener.getChargedBytes("responses") > 62 << 20);
+        Thread.sleep(2100); // Exceeds the stall timeout.
+        // This is one frame for a third of the streams.
+        connection.increaseWindow(0, 3 << 20);
+        connection.skipData(Http2CodecUtil.DEFAULT_WINDOW_SIZE + (3 << 20));
+        Thread.sleep(300); // Exceeds the interval at which streams share their progress.
+        long evictionCount = listener.getEvictionCount("responses");
+        long refusalCount = listener.getRefusalCount("responses");
+        connection.increaseWindow(0, 1);
+        connection.skipData(1);
+
+        connection.startCall(SegmentServiceGrpc.getReadMethod());
+        connection.sendLastRequest(request);
+
+        waitUntil(
+                "the call is refused or evicts another",
+                () -> listener.getRefusalCount("responses") > refusalCount
+                        || listener.getEvictionCount("responses") > evictionCount);
+        assertThat(listener.getEvictionCount("responses") > evictionCount).isEqualTo(evictionExpected);
+    }
+
+    @Test
+    void largeGrpcAppendsWaitForMemory() throws Exception {
+        for (int index = 0; index < 42; index++) {
+            openConnection().startCall(SegmentServiceGrpc.getAppendMethod());
+            connections.getLast().sendPartialRequest(16 << 20, 0);
+        }
+        byte[] frame = RawConnection.encodeFrame(Http2FrameTypes.DATA, 0, 1, new byte[16 << 10]);
+        // Each call sends 7 MiB, which is within the window that the node grants before it has reserved any memory.
+        for (int frameIndex = 0; frameIndex < 448; frameIndex++) {
+            for (RawConnection connection : connections) {
+                connection.sendBytes(frame);
+            }
+        }
+        for (RawConnection connection : connections) {
+            connection.startCall(SegmentServiceGrpc.getPingMethod());
+            connection.sendLastRequest(new byte[0]);
+            connection.skipData(1);
+        }
+
+        KnownBug.expectFailure(
+                "bug-slow-transfers-evict-each-other",
+                () -> assertThat(listener.getRefusalCount("requests") + listener.getEvictionCount("requests"))
+                        .isZero());
+    }
+
     @Test
     void exceptionInAHandlerOrItsTaskEndsTheCall() {
         assertThatThrownBy(() -> segments.sealSegment(SealSegmentRequest.getDefaultInstance()))
@@ -217,11 +283,9 @@ class ListenerMemoryTest {
         return ByteString.copyFrom(Collections.nCopies(count, ByteString.copyFrom(bytes)));
     }
 
-    /** Answers each append, reads no subscribe request, and sends 1 MiB for a read. */
+    /** Answers each append, reads no subscribe request, and sends up to 1 MiB for a read. */
     private static final class MockService extends SegmentServiceGrpc.SegmentServiceImplBase {
-        private static final ReadResponse LARGE_RESPONSE = ReadResponse.newBuilder()
-                .setData(ByteString.copyFrom(new byte[1 << 20]))
-                .build();
+        private static final ByteString DATA = ByteString.copyFrom(new byte[1 << 20]);
 
         @Override
         public void ping(PingRequest request, StreamObserver<PingResponse> responses) {
@@ -241,7 +305,10 @@ class ListenerMemoryTest {
 
         @Override
         public void read(ReadRequest request, StreamObserver<ReadResponse> responses) {
-            Calls.completeCall(responses, LARGE_RESPONSE);
+            int length = request.hasMaxLength() ? (int) request.getMaxLength() : DATA.size();
+            Calls.completeCall(
+                    responses,
+                    ReadResponse.newBuilder().setData(DATA.substring(0, length)).build());
         }
 
         @Override

@@ -12,7 +12,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A plaintext HTTP/2 client that never reads, and that can stop at any byte of a request. */
+/** A plaintext HTTP/2 client that reads only on demand, and that can stop at any byte of a request. */
 final class RawConnection implements AutoCloseable {
     private static final int MAX_FRAME_BYTES = Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 
@@ -58,6 +58,31 @@ final class RawConnection implements AutoCloseable {
         sendData(ByteBuffer.allocate(5).putInt(1, declaredBytes).array());
         for (int offset = 0; offset < sentBytes; offset += MAX_FRAME_BYTES) {
             sendData(new byte[Math.min(MAX_FRAME_BYTES, sentBytes - offset)]);
+        }
+    }
+
+    /** Sends {@code request} on the latest call, and half-closes it. */
+    void sendLastRequest(byte[] request) throws IOException {
+        sendPartialRequest(request.length, 0);
+        sendBytes(encodeFrame(Http2FrameTypes.DATA, Http2Flags.END_STREAM, streamId, request));
+    }
+
+    /** A {@code targetStreamId} of 0 selects the window of the connection. */
+    void increaseWindow(int targetStreamId, int bytes) throws IOException {
+        sendBytes(encodeFrame(
+                Http2FrameTypes.WINDOW_UPDATE,
+                0,
+                targetStreamId,
+                ByteBuffer.allocate(4).putInt(bytes).array()));
+    }
+
+    /** Discards frames until DATA frames have carried at least {@code dataBytes}. */
+    void skipData(int dataBytes) throws IOException {
+        for (int skippedBytes = 0; skippedBytes < dataBytes; ) {
+            ByteBuffer header = ByteBuffer.wrap(socket.getInputStream().readNBytes(Http2CodecUtil.FRAME_HEADER_LENGTH));
+            int payloadBytes = header.getInt(0) >>> Byte.SIZE;
+            socket.getInputStream().skipNBytes(payloadBytes);
+            skippedBytes += header.get(3) == Http2FrameTypes.DATA ? payloadBytes : 0;
         }
     }
 

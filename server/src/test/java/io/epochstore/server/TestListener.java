@@ -57,6 +57,13 @@ final class TestListener implements AutoCloseable {
                 .count();
     }
 
+    long getRefusalCount(String budgetName) {
+        return (long) registry.get("epochstore.client.memory.refusals")
+                .tag("budget", budgetName)
+                .functionCounter()
+                .count();
+    }
+
     long getAccessRefusalCount(String status) {
         return (long) registry.get("epochstore.access.refusals")
                 .tag("status", status)

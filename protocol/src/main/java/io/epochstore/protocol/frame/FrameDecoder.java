@@ -22,6 +22,11 @@ public final class FrameDecoder implements AutoCloseable {
         /** Must throw unless such a frame is acceptable, which one of 2 GiB or more never is. */
         void checkHeader(FrameType type, long bodyBytes);
 
+        /** Returns whether an incomplete body of {@code bodyBytes} may grow to {@code receivedBytes} now. */
+        default boolean admitBody(int bodyBytes, int receivedBytes) {
+            return true;
+        }
+
         /** Returns an empty buffer for an incomplete body. It replaces any earlier one of that body. */
         ByteBuf allocateBody(int capacityBytes);
 
@@ -34,7 +39,8 @@ public final class FrameDecoder implements AutoCloseable {
     }
 
     /**
-     * Consumes {@code input} up to the end of the next frame, or all of it if that frame is incomplete.
+     * Consumes {@code input} up to the end of the next frame, or all of it if that frame is incomplete. Bytes that
+     * {@link Listener#admitBody} defers stay in {@code input}.
      *
      * @throws io.grpc.StatusRuntimeException if the stream is malformed
      */
@@ -48,6 +54,9 @@ public final class FrameDecoder implements AutoCloseable {
             return;
         }
         int length = Math.min(input.readableBytes(), bodyBytes - partialBody.readableBytes());
+        if (!listener.admitBody(bodyBytes, partialBody.readableBytes() + length)) {
+            return;
+        }
         if (length > partialBody.writableBytes()) {
             long capacityBytes = (long) GROWTH_FACTOR * (partialBody.readableBytes() + length);
             ByteBuf larger = listener.allocateBody((int) Math.min(bodyBytes, capacityBytes));

@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The node's end of a connection of the frame transport, which carries one call. Confined to its socket's executor.
  *
- * <p>TCP is the only flow control: the socket is not read while the handler accepts no request, or while the client leaves
- * responses unread. An incomplete request, and input that was read before such a pause, are charged to the budget for requests.
+ * <p>TCP is the only flow control: the socket is not read while the handler accepts no request, while a request waits for
+ * memory, or while the client leaves responses unread. An incomplete request, and input that was read before such a pause, are charged to the budget for requests.
  */
 public final class FrameConnection {
     private static final Logger LOG = LoggerFactory.getLogger(FrameConnection.class);
@@ -52,6 +52,11 @@ public final class FrameConnection {
     private static final int MAX_FRAMES_PER_INTERVAL = 1024;
 
     private static final Duration THROTTLE_INTERVAL = Duration.ofMillis(10);
+
+    /** A request reserves its whole size once one part in this many has arrived, so that a mere header reserves nothing. */
+    private static final int RESERVATION_DIVISOR = 256;
+
+    private static final Duration RESERVATION_RETRY_DELAY = Duration.ofMillis(100);
 
     /** Four times the interval of a client's keepalives. A silent connection is closed within twice this time. */
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
@@ -158,13 +163,17 @@ public final class FrameConnection {
         long delayNanos = Math.max(0, THROTTLE_INTERVAL.toNanos() - (nowNanos - intervalStartNanos));
         intervalFrameCount = 0;
         intervalStartNanos = nowNanos + delayNanos;
-        throttled = delayNanos > 0;
-        if (throttled) {
-            var _ = socket.schedule(Duration.ofNanos(delayNanos), () -> {
-                throttled = false;
-                resumeInput();
-            });
+        if (delayNanos > 0) {
+            throttleInput(Duration.ofNanos(delayNanos));
         }
+    }
+
+    private void throttleInput(Duration delay) {
+        throttled = true;
+        var _ = socket.schedule(delay, () -> {
+            throttled = false;
+            resumeInput();
+        });
     }
 
     private void resumeInput() {
@@ -216,7 +225,7 @@ public final class FrameConnection {
     /** The client's keepalives are not read during a pause. TCP detects its failure, because this sends data. */
     private void reportPause() {
         keepaliveScheduled = false;
-        clientResponsive |= !handlerReadiness.isDone();
+        clientResponsive |= throttled || !handlerReadiness.isDone();
         sendKeepalive();
     }
 
@@ -324,8 +333,21 @@ public final class FrameConnection {
         }
 
         @Override
+        public boolean admitBody(int bodyBytes, int receivedBytes) {
+            if (active == null || chargedBodyBytes == bodyBytes || receivedBytes <= bodyBytes / RESERVATION_DIVISOR) {
+                return true;
+            }
+            if (!active.requestAccount.tryReserve(bodyBytes - chargedBodyBytes)) {
+                throttleInput(RESERVATION_RETRY_DELAY);
+                return false;
+            }
+            chargedBodyBytes = bodyBytes;
+            return true;
+        }
+
+        @Override
         public ByteBuf allocateBody(int capacityBytes) {
-            if (active != null) {
+            if (active != null && capacityBytes > chargedBodyBytes) {
                 chargeRequests(capacityBytes - chargedBodyBytes);
                 chargedBodyBytes = capacityBytes;
             }

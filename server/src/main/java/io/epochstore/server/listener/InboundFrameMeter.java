@@ -20,10 +20,13 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersEncoder;
+import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -39,9 +42,14 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
     /** The socket's send queue retains an aborted stream's responses until the client reads it, or the connection closes. */
     private static final Duration RESET_WRITE_TIMEOUT = Duration.ofSeconds(5);
 
+    /** Well below the stall timeout of responses. */
+    private static final Duration PROGRESS_SHARING_INTERVAL = Duration.ofMillis(250);
+
     private final Http2ConnectionHandler handler;
     private final Http2Connection.PropertyKey streamKey;
     private @Nullable ClientConnection connection;
+    private long unsharedSentBytes;
+    private long lastSharingNanos = System.nanoTime();
 
     private InboundFrameMeter(Http2ConnectionHandler handler) {
         super(handler.decoder().frameListener());
@@ -179,6 +187,38 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
             metered.getMemory().recordSentBytes(bytes);
             metered.addUnconsumedBytes(bytes, handler.encoder().flowController().initialWindowSize());
         }
+        unsharedSentBytes += bytes;
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastSharingNanos >= PROGRESS_SHARING_INTERVAL.toNanos()) {
+            long sentBytes = unsharedSentBytes;
+            unsharedSentBytes = 0;
+            lastSharingNanos = nowNanos;
+            // The flow controller is writing, and an iteration over the streams can run their pending events.
+            getConnection().executeTask(() -> shareProgress(sentBytes));
+        }
+    }
+
+    /**
+     * Divides {@code sentBytes} among the streams that wait only for the connection, and not for their own window. With thousands
+     * of them, the interval between two frames of one stream exceeds the stall timeout although the client receives steadily.
+     */
+    private void shareProgress(long sentBytes) {
+        Http2RemoteFlowController flowController = handler.encoder().flowController();
+        List<CallMemory> queuedCalls = new ArrayList<>();
+        try {
+            handler.connection().forEachActiveStream(stream -> {
+                MeteredStream metered = findMeteredStream(stream);
+                if (metered != null
+                        && flowController.hasFlowControlled(stream)
+                        && flowController.windowSize(stream) > 0) {
+                    queuedCalls.add(metered.getMemory());
+                }
+                return true;
+            });
+        } catch (Http2Exception impossible) {
+            throw new AssertionError("the stream visitor throws no Http2Exception", impossible);
+        }
+        queuedCalls.forEach(call -> call.recordSentBytes(sentBytes / queuedCalls.size()));
     }
 
     /** gRPC's write queue references a stream until the next task, and one socket read can open and reset thousands. */

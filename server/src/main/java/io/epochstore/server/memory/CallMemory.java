@@ -100,7 +100,7 @@ public final class CallMemory {
         return account;
     }
 
-    public void recordSentBytes(int bytes) {
+    public void recordSentBytes(long bytes) {
         responseAccounts.forEach(account -> account.recordTransfer(bytes));
     }
 

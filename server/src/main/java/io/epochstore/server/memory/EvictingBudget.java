@@ -29,12 +29,16 @@ public final class EvictingBudget {
     /** An account of up to one part in this many of the capacity may use the reserve. */
     private static final int SMALL_ACCOUNT_DIVISOR = 256;
 
-    /** Progress is a transfer of one part in this many of an account, so that single bytes cannot retain megabytes. */
-    private static final int PROGRESS_DIVISOR = 32;
+    /**
+     * Progress is a rate that transfers an account's bytes within this time, so that single bytes cannot retain megabytes. It equals the
+     * client's default request timeout, which a slower transfer would exceed anyway.
+     */
+    private static final Duration MAX_TRANSFER_TIME = Duration.ofMinutes(2);
 
     private final String name;
     private final MemoryBudget memory;
     private final long stallTimeoutNanos;
+    private final double progressFraction;
     private final LongSupplier nanoClock;
     private final LogRateLimiter logLimiter;
     private final LongAdder evictionCount = new LongAdder();
@@ -48,6 +52,7 @@ public final class EvictingBudget {
         this.name = name;
         this.memory = memory;
         this.stallTimeoutNanos = stallTimeout.toNanos();
+        this.progressFraction = (double) stallTimeoutNanos / MAX_TRANSFER_TIME.toNanos();
         this.nanoClock = nanoClock;
         this.logLimiter = new LogRateLimiter(nanoClock);
     }
@@ -98,13 +103,25 @@ public final class EvictingBudget {
         return accountBytes <= memory.getCapacityBytes() / SMALL_ACCOUNT_DIVISOR;
     }
 
+    /** Returns whether {@code bytes} will fit, with a margin for tenants' shares, once only the waiting accounts remain. */
+    private synchronized boolean fitsBesideWaitingAccounts(long bytes) {
+        long waitingBytes = chargedAccounts.stream()
+                .filter(account -> account.waiting)
+                .mapToLong(Account::getChargedBytes)
+                .sum();
+        return waitingBytes + bytes <= memory.getEffectiveCapacityBytes() / 2;
+    }
+
     /** Sizes are compared by their power of two, so that of similar accounts the one that stalled first is selected. */
-    private synchronized @Nullable Account findLargestStalledAccount() {
+    private synchronized @Nullable Account findLargestStalledAccount(boolean skipWaiting) {
         long nowNanos = nanoClock.getAsLong();
         Account largest = null;
         for (Account account : chargedAccounts) {
             if (nowNanos - account.progressNanos < stallTimeoutNanos) {
                 break;
+            }
+            if (skipWaiting && account.waiting) {
+                continue;
             }
             if (largest == null || Long.highestOneBit(account.chargedBytes) > largest.chargedBytes) {
                 largest = account;
@@ -123,6 +140,9 @@ public final class EvictingBudget {
         private long transferredBytes;
         private boolean closed;
 
+        /** Whether the latest reservation did not fit. */
+        private boolean waiting;
+
         private Account(String tenant, Urgency urgency, Runnable evictor) {
             this.tenant = tenant;
             this.urgency = urgency;
@@ -139,6 +159,18 @@ public final class EvictingBudget {
 
         /** Returns false if {@code bytes} do not fit even after evictions, or if the account is closed. */
         public boolean tryCharge(long bytes) {
+            return tryChargeWithEviction(bytes, /* reservation= */ false);
+        }
+
+        /**
+         * Like {@link #tryCharge}, for a caller that suspends its transfer and repeats this call until it succeeds. Such callers
+         * evict each other only for a small account, or if they could otherwise deadlock.
+         */
+        public boolean tryReserve(long bytes) {
+            return tryChargeWithEviction(bytes, /* reservation= */ true);
+        }
+
+        private boolean tryChargeWithEviction(long bytes, boolean reservation) {
             while (true) {
                 Account victim;
                 synchronized (EvictingBudget.this) {
@@ -146,13 +178,21 @@ public final class EvictingBudget {
                         return false;
                     }
                     if (bytes == 0 || tryAcquire(bytes, computeLimitBytes(chargedBytes + bytes))) {
+                        if (reservation && waiting) {
+                            waiting = false;
+                            recordProgress();
+                        }
                         return true;
                     }
-                    victim = findLargestStalledAccount();
-                }
-                if (victim == null || victim.equals(this)) {
-                    refusalCount.increment();
-                    return false;
+                    victim = findLargestStalledAccount(
+                            reservation && !isSmall(chargedBytes + bytes) && fitsBesideWaitingAccounts(bytes));
+                    if (victim == null || victim.equals(this)) {
+                        if (!waiting) {
+                            refusalCount.increment();
+                        }
+                        waiting |= reservation;
+                        return false;
+                    }
                 }
                 victim.evict();
             }
@@ -181,7 +221,7 @@ public final class EvictingBudget {
             }
             synchronized (EvictingBudget.this) {
                 transferredBytes += bytes;
-                if (chargedBytes > 0 && transferredBytes >= chargedBytes / PROGRESS_DIVISOR) {
+                if (chargedBytes > 0 && transferredBytes >= chargedBytes * progressFraction) {
                     recordProgress();
                 }
             }

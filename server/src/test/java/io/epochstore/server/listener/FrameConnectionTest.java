@@ -14,7 +14,9 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -109,6 +111,29 @@ final class FrameConnectionTest {
         sockets.getFirst().runTasks();
         assertThat(sockets.getFirst().getCloseCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
         assertThat(sockets.getFirst().getAllocatedBytes()).isZero();
+    }
+
+    @Test
+    void largeRequestsOnASaturatedLinkWaitForMemory() {
+        ByteBuf request = encodeRequest(16 << 20);
+        Map<FakeFrameSocket, ByteBuf> uploads = new LinkedHashMap<>();
+        for (int index = 0; index < 25; index++) {
+            uploads.put(openCall(), request.duplicate());
+        }
+
+        // Each socket that is read receives 256 KiB a second, so the last requests wait for 128 s.
+        for (int second = 0; second < 200; second++) {
+            budgetNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+            uploads.forEach((socket, unsent) -> {
+                if (socket.isReading()) {
+                    socket.receive(unsent.readSlice(Math.min(256 << 10, unsent.readableBytes())));
+                }
+            });
+            sockets.forEach(socket -> socket.advanceSeconds(1));
+        }
+
+        assertThat(sockets).extracting(FakeFrameSocket::getCloseCode).containsOnlyNulls();
+        assertThat(requestSizes).hasSize(25);
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryBudget.Urgency;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.server.memory.EvictingBudget.Account;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,9 +65,41 @@ class EvictingBudgetTest {
 
         openAccount("next", 0).tryCharge(700);
 
-        KnownBug.expectFailure(
-                "bug-slow-transfers-evict-each-other",
-                () -> assertThat(evictedNames).isEmpty());
+        assertThat(evictedNames).isEmpty();
+    }
+
+    @Test
+    void waitingReservationsDoNotEvictEachOther() {
+        Account active = openAccount("active", 7000);
+        Account first = openAccount("first", 100);
+        Account second = openAccount("second", 10);
+        assertThat(first.tryReserve(700)).isFalse();
+        nowNanos += STALL_TIMEOUT.toNanos();
+        active.recordTransfer(1000);
+
+        assertThat(second.tryReserve(700)).isFalse();
+        active.release(700);
+        assertThat(first.tryReserve(700)).isTrue();
+        assertThat(second.tryReserve(700)).isFalse();
+        assertThat(evictedNames).isEmpty();
+
+        nowNanos += STALL_TIMEOUT.toNanos();
+        active.recordTransfer(1000);
+        first.recordTransfer(1);
+        assertThat(second.tryReserve(700)).isTrue();
+        assertThat(evictedNames).containsExactly("first");
+    }
+
+    @Test
+    void waitingReservationsThatFillTheBudgetDoNotDeadlock() {
+        Account first = openAccount("first", 3500);
+        Account second = openAccount("second", 3500);
+        assertThat(first.tryReserve(700)).isFalse();
+        assertThat(second.tryReserve(700)).isFalse();
+        nowNanos += STALL_TIMEOUT.toNanos();
+
+        assertThat(second.tryReserve(700)).isTrue();
+        assertThat(evictedNames).containsExactly("first");
     }
 
     @Test
