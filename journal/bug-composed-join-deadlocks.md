@@ -5,10 +5,11 @@ The client promises an `IllegalStateException` instead.
 
 **Cause.** The check looked only at the first future of a chain, which was complete.
 
-**Fix.** It follows the future that `thenCompose` waits for.
+**Fix.** It follows the stages that `thenCompose`, `exceptionallyCompose`, `thenCombine`, `thenAcceptBoth`, `runAfterBoth` and their asynchronous
+variants wait for. It repeats every 50 ms while a callback waits, since a function on another executor can return its stage later.
 
-**Still open.** `thenCombine`, `thenComposeAsync`, `exceptionallyCompose` and `allOf` are not followed, and deadlock.
+**Still open.** `CompletableFuture.allOf`, and a stage that starts from the application's own future, are plain futures. Their `join` runs no code of the client, and deadlocks.
 
-**Cost.** Two small objects for each composed stage.
+**Cost.** A few small objects for each composed stage, and one more for each result.
 
-**Test.** `ConcurrentUseTest`, in which `callbackThatJoinsACombinedStageFails` is an expected failure.
+**Test.** `ConcurrentUseTest.callbackThatJoinsACombinedStageFails`. `callbackThatJoinsAllOfFails` is an expected failure.

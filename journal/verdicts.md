@@ -67,7 +67,9 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Revoked credentials work until a restart | No bug | Documented. Reloading and revocation lists are missing features |
 | TLS handshakes are not limited | No bug | Documented. A rate limit is a missing feature |
 | Transfers on a saturated link evict each other | [Partly open](bug-slow-transfers-evict-each-other.md) | Fixed for reads, and for appends on the frame transport |
-| One principal can delay all others | Open | Not tried, except for [replays](bug-slow-replay-blocks-other-clients.md) |
+| One principal can delay all others | [Open](bug-principal-delays-others.md) | Reproduced in a test; no fix tried, except for [replays](bug-slow-replay-blocks-other-clients.md) |
+| Slow catch-ups exclude later ones | [Open](bug-slow-catch-ups-keep-permits.md) | Reproduced in a test; no fix tried |
+| One replay starves another | [Open](bug-replay-starves-other-replays.md) | Reproduced in a test; no fix tried |
 | Existing znodes keep their open ACLs | [Fixed](bug-existing-znodes-stay-open.md) | |
 | **Leaks and other promises** | | |
 | Fenced owner's table chunk leaked in one simulation | Open | Not tried; its seed belongs to an earlier build |
@@ -82,7 +84,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | `repair` releases a permanent journal slot | [Fixed](bug-repair-frees-first-journal-slot.md) | |
 | RSS can exceed the memory size | Open | Not tried |
 | Takeover bound excludes retries and waits | Open | Not tried, except for memory and bucket outages, above |
-| Append outlasts its request timeout | Open | No fix tried. A read did so too, in one cluster simulation |
+| Append outlasts its request timeout | [Partly open](bug-request-outlasts-timeout.md) | Fixed after a read error on the node. Reproduced in tests behind a full window, and for a read |
 | Resumed client fences healthy writers | No bug | Opening a writer id fences its previous holder, as documented |
 | Fallback to gRPC is silent and permanent | No bug | It costs only speed. A metric is a missing feature |
 | Node without a token receives containers | [Fixed](bug-drain-to-node-without-token.md) | Unless no other node can take them |

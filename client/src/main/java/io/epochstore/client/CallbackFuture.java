@@ -1,82 +1,215 @@
 package io.epochstore.client;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A future that the callback thread completes, or a stage that depends on one. A callback that waited for it without a
  * timeout would stop every result of the client permanently, so it gets an {@link IllegalStateException} instead.
  */
 final class CallbackFuture<T> extends CompletableFuture<T> {
+    /** A function on another executor can return a future of the client after a callback has begun to wait. */
+    private static final Duration DEADLOCK_CHECK_INTERVAL = Duration.ofMillis(50);
+
     private final CallbackQueue callbacks;
 
     /**
-     * The future that this one waits for, or null if none of the client's. It is this future itself if the callback thread
-     * completes it. Dependent stages share the reference.
+     * The stages that this one waits for. It is this future itself if the callback thread completes it. Dependent stages share
+     * the reference.
      */
-    private volatile AtomicReference<@Nullable CallbackFuture<?>> origin;
+    private volatile AtomicReference<List<CompletionStage<?>>> origins;
 
     CallbackFuture(CallbackQueue callbacks) {
         this.callbacks = callbacks;
-        this.origin = new AtomicReference<>(this);
+        this.origins = new AtomicReference<>(List.of(this));
     }
 
-    private CallbackFuture(CallbackQueue callbacks, AtomicReference<@Nullable CallbackFuture<?>> origin) {
+    private CallbackFuture(CallbackQueue callbacks, AtomicReference<List<CompletionStage<?>>> origins) {
         this.callbacks = callbacks;
-        this.origin = origin;
+        this.origins = origins;
     }
 
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
-        return new CallbackFuture<>(callbacks, origin);
+        return new CallbackFuture<>(callbacks, origins);
     }
 
     @Override
     public <U> CompletableFuture<U> thenCompose(Function<? super T, ? extends CompletionStage<U>> function) {
-        var awaited = new AtomicReference<@Nullable CallbackFuture<?>>(this);
-        var composed = (CallbackFuture<U>) super.<U>thenCompose(value -> {
-            CompletionStage<U> next = function.apply(value);
-            awaited.set(next instanceof CallbackFuture<U> future ? future : null);
-            return next;
-        });
-        composed.origin = awaited;
-        // A long chain of stages must not retain its completed ones.
-        var unused = composed.whenComplete((value, failure) -> awaited.set(null));
-        return composed;
+        return this.<T, U>composeStage(function, tracked -> super.thenCompose(tracked));
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenComposeAsync(Function<? super T, ? extends CompletionStage<U>> function) {
+        return this.<T, U>composeStage(function, tracked -> super.thenComposeAsync(tracked));
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenComposeAsync(
+            Function<? super T, ? extends CompletionStage<U>> function, Executor executor) {
+        return this.<T, U>composeStage(function, tracked -> super.thenComposeAsync(tracked, executor));
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyCompose(Function<Throwable, ? extends CompletionStage<T>> function) {
+        return this.<Throwable, T>composeStage(function, tracked -> super.exceptionallyCompose(tracked));
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyComposeAsync(Function<Throwable, ? extends CompletionStage<T>> function) {
+        return this.<Throwable, T>composeStage(function, tracked -> super.exceptionallyComposeAsync(tracked));
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyComposeAsync(
+            Function<Throwable, ? extends CompletionStage<T>> function, Executor executor) {
+        return this.<Throwable, T>composeStage(function, tracked -> super.exceptionallyComposeAsync(tracked, executor));
+    }
+
+    @Override
+    public <U, V> CompletableFuture<V> thenCombine(
+            CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> function) {
+        return trackBoth(super.thenCombine(other, function), other);
+    }
+
+    @Override
+    public <U, V> CompletableFuture<V> thenCombineAsync(
+            CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> function) {
+        return trackBoth(super.thenCombineAsync(other, function), other);
+    }
+
+    @Override
+    public <U, V> CompletableFuture<V> thenCombineAsync(
+            CompletionStage<? extends U> other,
+            BiFunction<? super T, ? super U, ? extends V> function,
+            Executor executor) {
+        return trackBoth(super.thenCombineAsync(other, function, executor), other);
+    }
+
+    @Override
+    public <U> CompletableFuture<Void> thenAcceptBoth(
+            CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
+        return trackBoth(super.thenAcceptBoth(other, action), other);
+    }
+
+    @Override
+    public <U> CompletableFuture<Void> thenAcceptBothAsync(
+            CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
+        return trackBoth(super.thenAcceptBothAsync(other, action), other);
+    }
+
+    @Override
+    public <U> CompletableFuture<Void> thenAcceptBothAsync(
+            CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action, Executor executor) {
+        return trackBoth(super.thenAcceptBothAsync(other, action, executor), other);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterBoth(CompletionStage<?> other, Runnable action) {
+        return trackBoth(super.runAfterBoth(other, action), other);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action) {
+        return trackBoth(super.runAfterBothAsync(other, action), other);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action, Executor executor) {
+        return trackBoth(super.runAfterBothAsync(other, action, executor), other);
     }
 
     @Override
     public T join() {
-        checkNoDeadlock();
-        return super.join();
+        boolean interrupted = false;
+        try {
+            while (true) {
+                try {
+                    awaitIfOnCallbackThread();
+                    return super.join();
+                } catch (InterruptedException interrupt) {
+                    interrupted = true;
+                }
+            }
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
     }
 
     @Override
     public T get() throws InterruptedException, ExecutionException {
-        checkNoDeadlock();
+        awaitIfOnCallbackThread();
         return super.get();
     }
 
-    private void checkNoDeadlock() {
-        checkState(
-                !callbacks.isCallbackThread() || !awaitsCallbackThread(),
-                "a callback that waits for a future of the same client would deadlock; use thenCompose");
+    /** Returns the stage that {@code composer} creates, which waits for this future and then for the result of {@code function}. */
+    private <I, U> CompletableFuture<U> composeStage(
+            Function<? super I, ? extends CompletionStage<U>> function,
+            Function<Function<I, CompletionStage<U>>, CompletableFuture<U>> composer) {
+        var awaited = new AtomicReference<List<CompletionStage<?>>>(List.of(this));
+        CompletableFuture<U> composed = composer.apply(input -> {
+            CompletionStage<U> next = function.apply(input);
+            awaited.set(List.of(next));
+            return next;
+        });
+        return trackOrigins(composed, awaited);
+    }
+
+    private <U> CompletableFuture<U> trackBoth(CompletableFuture<U> stage, CompletionStage<?> other) {
+        return trackOrigins(stage, new AtomicReference<>(List.of(this, other)));
+    }
+
+    private static <U> CompletableFuture<U> trackOrigins(
+            CompletableFuture<U> stage, AtomicReference<List<CompletionStage<?>>> awaited) {
+        ((CallbackFuture<U>) stage).origins = awaited;
+        // A long chain of stages must not retain its completed ones.
+        var unused = stage.whenComplete((value, failure) -> awaited.set(List.of()));
+        return stage;
+    }
+
+    private void awaitIfOnCallbackThread() throws InterruptedException {
+        if (isDone() || !callbacks.isCallbackThread()) {
+            return;
+        }
+        var completion = new CountDownLatch(1);
+        var unused = whenComplete((value, failure) -> completion.countDown());
+        do {
+            checkState(
+                    !awaitsCallbackThread(),
+                    "a callback that waits for a future of the same client would deadlock; use thenCompose");
+        } while (!completion.await(DEADLOCK_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS) && !isDone());
     }
 
     private boolean awaitsCallbackThread() {
-        CallbackFuture<?> current = this;
-        while (current != null && !current.isDone()) {
-            CallbackFuture<?> awaited = current.origin.get();
-            if (current.equals(awaited)) {
-                return current.callbacks.equals(callbacks);
+        Set<CallbackFuture<?>> visited = new HashSet<>();
+        Deque<CompletionStage<?>> pending = new ArrayDeque<>(List.of(this));
+        while (!pending.isEmpty()) {
+            if (pending.remove() instanceof CallbackFuture<?> current && !current.isDone() && visited.add(current)) {
+                List<CompletionStage<?>> awaited = requireNonNull(current.origins.get());
+                if (awaited.contains(current) && current.callbacks.equals(callbacks)) {
+                    return true;
+                }
+                pending.addAll(awaited);
             }
-            current = awaited;
         }
         return false;
     }

@@ -46,6 +46,8 @@ final class PendingAppend {
     PendingAppend withdrawFromQueue() {
         var copy = new PendingAppend(writer, sequence, expectedOffset, payload, crc32c, result);
         copy.ambiguousAttemptCount = ambiguousAttemptCount;
+        copy.timeoutStarted = timeoutStarted;
+        copy.timeoutStartNanos = timeoutStartNanos;
         payload = ByteString.EMPTY;
         return copy;
     }

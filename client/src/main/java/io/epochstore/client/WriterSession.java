@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.UUID;
@@ -70,9 +69,6 @@ final class WriterSession {
 
     /** The last append that was submitted before {@link #uploadWindowOpening}. It may still linger in the pipeline. */
     private long uploadSequence;
-
-    /** When the oldest append first entered a queue, if it has been withdrawn since. */
-    private @Nullable Long firstAttemptNanos;
 
     @GuardedBy("this")
     private @Nullable Queue<DeliveryWaiter> deliveryWaiters;
@@ -244,7 +240,6 @@ final class WriterSession {
         PendingAppend append = window.remove();
         windowBytes -= append.sizeBytes;
         acknowledgedSequence = append.sequence;
-        firstAttemptNanos = null;
         resolveAppend(append, () -> {
             startDelivery(append.sequence);
             append.result.complete(new AppendResult(append.sequence, offset));
@@ -282,10 +277,10 @@ final class WriterSession {
      */
     void refuseOldest(ErrorDetail error) {
         PendingAppend oldest = window.element();
-        firstAttemptNanos = Objects.requireNonNullElse(firstAttemptNanos, oldest.enqueueNanos);
-        Duration ageAtResend =
-                pipeline.getLoop().getTimeSince(firstAttemptNanos).plus(NODE_FAILURE_DELAY);
-        if (Errors.isNodeFailure(error) && ageAtResend.compareTo(pipeline.getTimeout()) < 0) {
+        // The last resend needs time for its reply, since a timeout would leave its outcome unknown.
+        long maxAgeNanos = TimeUnit.NANOSECONDS.convert(pipeline.getTimeout()) - 2 * NODE_FAILURE_DELAY.toNanos();
+        if (Errors.isNodeFailure(error)
+                && !oldest.hasTimedOut(maxAgeNanos, pipeline.getLoop().nanoTime())) {
             scheduleResend();
             return;
         }

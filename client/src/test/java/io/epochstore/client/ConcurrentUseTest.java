@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -264,7 +265,34 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
         var first = writer.append(PAYLOAD);
         var second = writer.append(PAYLOAD);
-        var combined = first.thenCombine(second, (earlier, later) -> later.offset());
+        CompletableFuture<AppendResult> failed = first.copy();
+        failed.completeExceptionally(new ArithmeticException("injected"));
+        Executor delayedExecutor = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
+        List<Supplier<CompletableFuture<?>>> stageFactories = List.of(
+                () -> first.thenCombine(second, (earlier, later) -> later.offset()),
+                () -> first.thenAcceptBothAsync(second, (earlier, later) -> {}),
+                () -> first.runAfterBoth(second, () -> {}),
+                () -> first.thenComposeAsync(result -> second, delayedExecutor),
+                () -> failed.exceptionallyCompose(failure -> second));
+        var callbacks = stageFactories.stream()
+                .map(factory -> first.thenRun(() -> factory.get().join()))
+                .toList();
+        var independent = first.thenApply(result -> first.thenCombine(
+                        CompletableFuture.supplyAsync(() -> 7, delayedExecutor), (earlier, number) -> number)
+                .join());
+
+        nodeA.takeAppends(2).forEach(append -> append.acknowledge(0));
+
+        callbacks.forEach(callback -> assertFailed(callback, IllegalStateException.class));
+        assertThat(independent.join()).isEqualTo(7);
+    }
+
+    @Test
+    void callbackThatJoinsAllOfFails() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var first = writer.append(PAYLOAD);
+        var second = writer.append(PAYLOAD);
+        var combined = CompletableFuture.allOf(first, second);
         var started = new CompletableFuture<Void>();
         var callback = first.thenRun(() -> {
             started.complete(null);
@@ -278,7 +306,7 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
                 () -> assertThat(callback.handle((value, failure) -> failure))
                         .succeedsWithin(Duration.ofSeconds(1))
                         .isNotNull());
-        combined.complete(0L);
+        combined.complete(null);
         second.join();
     }
 

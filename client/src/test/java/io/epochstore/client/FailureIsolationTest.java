@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.client.ScriptedNode.ReceivedAppend;
+import io.epochstore.knownbug.KnownBug;
+import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.OpenWriterReply;
@@ -202,6 +204,40 @@ class FailureIsolationTest extends ScriptedClusterFixture {
 
         assertThat(delayedEndedFirst.join()).isTrue();
         assertThatThrownBy(delayed::join).hasMessageContaining("timed out");
+    }
+
+    @Test
+    void readErrorDoesNotRestartTheTimeout() throws Exception {
+        reconnectClient(createConfig().setRequestTimeout(Duration.ofSeconds(3)));
+        SegmentWriter otherWriter = openWriter(nodeB, CONTAINER_1_SEGMENT_ID);
+        var resent = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
+        ReceivedAppend attempt = nodeA.takeAppend();
+        Thread.sleep(700); // Exceeds the interval between two checks of the timeouts.
+        var resentEndedFirst = otherWriter.append(PAYLOAD).handle((result, failure) -> resent.isDone());
+
+        attempt.refuse(ErrorReason.DATA_CORRUPTED);
+
+        assertThat(resentEndedFirst.join()).isTrue();
+    }
+
+    @Test
+    void timeoutOfAppendIncludesItsWaitBehindAFullWindow() throws Exception {
+        reconnectClient(createConfig().setRequestTimeout(Duration.ofSeconds(6)));
+        SegmentWriter otherWriter = openWriter(nodeB, CONTAINER_1_SEGMENT_ID);
+        int windowSize = ProtocolLimits.MAX_UNACKNOWLEDGED_APPENDS;
+        var delayed =
+                submitAppends(openWriter(nodeA, SEGMENT_ID), windowSize + 1).get(windowSize);
+        var sent = nodeA.takeAppends(windowSize);
+        Thread.sleep(700);
+        var delayedEndedFirst = otherWriter.append(PAYLOAD).handle((result, failure) -> delayed.isDone());
+        nodeB.takeAppend();
+        Thread.sleep(2000);
+
+        sent.forEach(append -> append.acknowledge(0));
+
+        KnownBug.expectFailure(
+                "bug-request-outlasts-timeout",
+                () -> assertThat(delayedEndedFirst.join()).isTrue());
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.epochstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
@@ -12,6 +13,7 @@ import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.SubscriptionEvent;
+import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +49,21 @@ class SegmentReadTest extends ScriptedClusterFixture {
         nodeA.reads.take().complete(createReadResponse(2, 4, "cd"));
 
         assertThat(result.join().toStringUtf8()).isEqualTo("abcd");
+    }
+
+    @Test
+    void receivedBytesDoNotRestartTheTimeout() throws Exception {
+        reconnectClient(createConfig().setRequestTimeout(Duration.ofSeconds(3)));
+        var partial = client.read(SEGMENT_ID, 0, 100);
+        var call = nodeA.reads.take();
+        var partialEndedFirst = client.read(CONTAINER_1_SEGMENT_ID, 0, 100).handle((data, failure) -> partial.isDone());
+        nodeB.reads.take();
+
+        call.respond(createReadResponse(0, 4, "ab"));
+
+        KnownBug.expectFailure(
+                "bug-request-outlasts-timeout",
+                () -> assertThat(partialEndedFirst.join()).isTrue());
     }
 
     @Test

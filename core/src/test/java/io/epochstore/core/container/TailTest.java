@@ -11,6 +11,7 @@ import io.epochstore.core.api.TailSession;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
@@ -39,6 +40,7 @@ class TailTest {
         boolean refusesData;
         boolean hasRoomForTail;
         int batchCount;
+        int eventCount;
 
         @Override
         public boolean isReady() {
@@ -56,6 +58,7 @@ class TailTest {
             if (refusesData) {
                 return false;
             }
+            eventCount++;
             textById.merge(key, source.toString(index, length, StandardCharsets.UTF_8), String::concat);
             return true;
         }
@@ -250,6 +253,102 @@ class TailTest {
                             .hasSize(subscriptionCount)
                             .containsOnly("x".repeat(length));
                     assertThat(requestCount).hasValueLessThan(2 * subscriptionCount);
+                });
+    }
+
+    @Test
+    void slowCatchUpsDoNotExcludeLaterOnes() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    int subscriptionCount = 600;
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    cluster.append(container, writer.newAppend(1, "x".repeat(1000)));
+                    var listener = new RecordingListener();
+                    TailSession<Long> session = container.openTailSession(listener);
+                    for (long id = 0; id < subscriptionCount; id++) {
+                        session.subscribe(id, writer.segmentId(), 0);
+                        session.setLimit(id, 1);
+                    }
+
+                    for (int second = 0; second < 60; second++) {
+                        cluster.sleepMillis(1000);
+                        listener.textById.forEach((id, text) -> session.setLimit(id, text.length() + 1));
+                    }
+
+                    int servedCount = listener.textById.size();
+                    assertThat(servedCount).isPositive();
+                    KnownBug.expectFailure(
+                            "bug-slow-catch-ups-keep-permits",
+                            () -> assertThat(servedCount).isEqualTo(subscriptionCount));
+                });
+    }
+
+    @Test
+    void replayOfShortSegmentsDoesNotStarveALiveSubscription() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    int liveCount = 4;
+                    Container container = cluster.openContainer("a");
+                    Writer replayed = cluster.createSegment(container, "replayed");
+                    Writer live = cluster.createSegment(container, "live");
+                    cluster.append(container, replayed.newAppend(1, "old"));
+                    var listener = new RecordingListener();
+                    TailSession<Long> session = container.openTailSession(listener);
+                    for (long id = 0; id < liveCount; id++) {
+                        session.subscribe(id, live.segmentId(), 0);
+                    }
+                    cluster.sleepMillis(1000);
+                    listener.readiness = () -> listener.eventCount == 0;
+                    for (long id = liveCount; id < 1000; id++) {
+                        session.subscribe(id, replayed.segmentId(), 0);
+                    }
+                    cluster.sleepMillis(1000);
+                    cluster.append(container, live.newAppend(1, "new"));
+
+                    // The stream accepts five events a second.
+                    for (int second = 0; second < 10; second++) {
+                        int maxEventCount = listener.eventCount + 5;
+                        listener.readiness = () -> listener.eventCount < maxEventCount;
+                        session.resume();
+                        cluster.sleepMillis(1000);
+                    }
+
+                    assertThat(listener.eventCount).isGreaterThan(50);
+                    KnownBug.expectFailure(
+                            "bug-replay-starves-other-replays",
+                            () -> assertThat(listener.textById.values())
+                                    .filteredOn("new"::equals)
+                                    .hasSize(liveCount));
+                });
+    }
+
+    @Test
+    void subscriptionStartsOfOneTenantDoNotDelayAnother() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    long segmentId = cluster.createSegment(container, "truck").segmentId();
+                    TailSession<Long> heavy = container.withTenant("heavy").openTailSession(new RecordingListener());
+                    TailSession<Long> light = container.withTenant("light").openTailSession(new RecordingListener());
+                    for (long id = 0; id < 10_000; id++) {
+                        heavy.subscribe(id, segmentId, 0);
+                        heavy.unsubscribe(id);
+                    }
+                    var heavyProcessed = heavy.whenProcessed();
+
+                    light.subscribe(0L, segmentId, 0);
+                    boolean waitedForAll = cluster.await(light.whenProcessed().thenApply(_ -> heavyProcessed.isDone()));
+
+                    KnownBug.expectFailure(
+                            "bug-principal-delays-others",
+                            () -> assertThat(waitedForAll).isFalse());
                 });
     }
 

@@ -1,0 +1,12 @@
+# A request can outlast its timeout (partly open)
+
+- **Found by** a model's review of the client, and the cluster simulation's `EveryCallGetsAResult`.
+- **Symptom.** An append or a read fails later than its request timeout.
+- **Cause.** The copy of an append that is resent after a read error on the node had a new timeout. The timeout of an append starts only once
+  fewer than 4,096 others of its writer precede it. Each response restarts the timeout of a read.
+- **Fix.** The copy keeps the timeout.
+- **Cost.** Resends end 500 ms sooner. If the last has no reply at the timeout, the append gets `OutcomeUnknownException` instead of the node's error.
+- **Still open.** The other two causes, for which no fix was built. A timeout from submission would fail a writer whose backlog is being
+  acknowledged, and a large read that progresses on a slow link. The released documentation promises that both succeed.
+- **Tests.** `FailureIsolationTest.readErrorDoesNotRestartTheTimeout`. Its `timeoutOfAppendIncludesItsWaitBehindAFullWindow` and
+  `SegmentReadTest.receivedBytesDoNotRestartTheTimeout` are expected failures.
