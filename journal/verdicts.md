@@ -15,7 +15,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Two owners of one epoch | [Open](bug-two-owners-after-two-losses.md) | Reproduced in a simulated test |
 | Replaced epoch record unprotects seals | [Fixed](bug-replaced-record-unprotects-seals.md) | |
 | Run of lost slots passes for the end | [Partly open](bug-lost-run-of-slots.md) | Fixed for one run of any length. Open if the records of the progress are lost too |
-| Distributed MinIO passes the store check behind a proxy | Open | Not tried |
+| Distributed MinIO passes the store check behind a proxy | [Fixed](bug-proxy-hides-distributed-minio.md) | Unless the proxy also removes the headers that identify MinIO |
 | Bucket settings are checked only at start-up | [Fixed](bug-unchecked-buckets.md) | Except for a bucket that is accepted as unsafe |
 | Tools read one copy of a damaged extent | [Fixed](bug-repair-ignores-intact-copies.md) | |
 | `repair` makes a temporary absence permanent | [Fixed](bug-repair-gives-up-absent-object.md) | Unless listings omit the object too |

@@ -1,5 +1,6 @@
 package io.epochstore.objectstore.s3;
 
+import io.epochstore.objectstore.s3.MinioDetector.Mode;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.objectstore.RetryPolicy;
@@ -59,15 +60,19 @@ final class BucketInspector {
         return findings;
     }
 
-    /** Returns a message if the server is distributed MinIO or SeaweedFS. */
+    /** Returns a message if the server is SeaweedFS, or may be distributed MinIO. */
     List<String> findUnsafeServer() {
         String absentKey = ProbeObjects.KEY_PREFIX + "server";
         var identityCall = new S3Call<>(
                 "GET", absentKey, client.newObjectRequest(HttpMethod.GET, absentKey), MinioDetector::decodeIsMinio);
         String path = MinioDetector.DISTRIBUTED_MODE_PATH;
         var modeCall =
-                new S3Call<>("GET", path, new S3Request(HttpMethod.GET, path), MinioDetector::decodeIsDistributed);
-        if (executeWithRetries(identityCall) && executeWithRetries(modeCall)) {
+                new S3Call<>("GET", path, new S3Request(HttpMethod.GET, path), MinioDetector::decodeMode);
+        Mode mode = executeWithRetries(identityCall) ? executeWithRetries(modeCall) : Mode.SINGLE_SERVER;
+        if (mode == Mode.UNKNOWN) {
+            addFinding("it may be on distributed MinIO, which is unsupported: a proxy does not forward GET " + path
+                    + " and its response, which show the mode");
+        } else if (mode == Mode.DISTRIBUTED) {
             addFinding("it is on distributed MinIO, which is unsupported: after a power loss or a loss of quorum,"
                     + " it can lose confirmed objects and accept two creates of one key");
         }

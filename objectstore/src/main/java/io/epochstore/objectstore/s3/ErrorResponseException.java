@@ -32,7 +32,7 @@ final class ErrorResponseException extends IOException {
     }
 
     /** Returns the Error element, which is empty if a proxy or load balancer answered in another format. */
-    private static S3Xml parseError(FullHttpResponse response) {
+    static S3Xml parseError(FullHttpResponse response) {
         try {
             return S3Xml.parse(response.content());
         } catch (IOException _) {

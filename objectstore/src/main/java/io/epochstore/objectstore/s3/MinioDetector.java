@@ -13,6 +13,13 @@ final class MinioDetector {
     /** MinIO's host id is a SHA-256 digest. Unlike the Server header, it passes through a reverse proxy. */
     private static final Pattern HOST_ID_SYNTAX = Pattern.compile("\\p{XDigit}{64}");
 
+    enum Mode {
+        SINGLE_SERVER,
+        DISTRIBUTED,
+        /** A proxy has answered, or has replaced MinIO's response. */
+        UNKNOWN
+    }
+
     private MinioDetector() {}
 
     /** Decodes the response to a GET of an absent key. */
@@ -28,9 +35,12 @@ final class MinioDetector {
     }
 
     /** Decodes the response to a GET of {@link #DISTRIBUTED_MODE_PATH}. */
-    static boolean decodeIsDistributed(FullHttpResponse response) throws ErrorResponseException {
+    static Mode decodeMode(FullHttpResponse response) throws ErrorResponseException {
         throwIfUnavailable(response);
-        return response.status().code() == 403 && !response.content().isReadable();
+        if (isMinio(response) && !ErrorResponseException.parseError(response).getText("Code").isEmpty()) {
+            return Mode.SINGLE_SERVER;
+        }
+        return response.status().code() == 403 && !response.content().isReadable() ? Mode.DISTRIBUTED : Mode.UNKNOWN;
     }
 
     private static void throwIfUnavailable(FullHttpResponse response) throws ErrorResponseException {

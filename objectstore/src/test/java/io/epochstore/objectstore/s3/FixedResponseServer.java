@@ -1,5 +1,7 @@
 package io.epochstore.objectstore.s3;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.BufferedReader;
@@ -15,6 +17,7 @@ import java.util.stream.Collectors;
 /** Answers each connection to a loopback port with the same bytes, which need not be valid HTTP. Thread-safe. */
 final class FixedResponseServer implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
+    private final Map<String, String> responsesByPathPrefix = new ConcurrentHashMap<>();
     private volatile String response = "";
     private volatile String lastRequestHead = "";
 
@@ -37,6 +40,11 @@ final class FixedResponseServer implements AutoCloseable {
                 .formatted(statusCode, body.length(), headerLines, body));
     }
 
+    /** Keeps the present response for the requests whose path starts with {@code pathPrefix}. */
+    void retainResponse(String pathPrefix) {
+        responsesByPathPrefix.put(pathPrefix, response);
+    }
+
     void setRawResponse(String text) {
         response = text;
     }
@@ -46,13 +54,21 @@ final class FixedResponseServer implements AutoCloseable {
         listener.close();
     }
 
+    private String selectResponse() {
+        return responsesByPathPrefix.entrySet().stream()
+                .filter(entry -> lastRequestHead.contains(" " + entry.getKey()))
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .orElse(response);
+    }
+
     private void serveConnections() {
         while (!listener.isClosed()) {
             try (Socket socket = listener.accept()) {
                 var request = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
                 lastRequestHead =
                         request.lines().takeWhile(line -> !line.isEmpty()).collect(Collectors.joining("\n"));
-                socket.getOutputStream().write(response.getBytes(ISO_8859_1));
+                socket.getOutputStream().write(selectResponse().getBytes(ISO_8859_1));
                 socket.shutdownOutput();
                 // Closing with an unread request body would reset the connection.
                 request.transferTo(Writer.nullWriter());

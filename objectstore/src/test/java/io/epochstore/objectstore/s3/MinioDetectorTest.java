@@ -19,15 +19,38 @@ class MinioDetectorTest {
     })
     void reportsOnlyDistributedMode(String header, String body, int expectedFindingCount) throws IOException {
         try (var server = new FixedResponseServer();
-                S3Stores stores = S3Stores.open(
-                        StoreUri.parseList("s3://data?endpoint=http://127.0.0.1:" + server.getPort()),
-                        SystemEnvironment.create(),
-                        ByteBufAllocator.DEFAULT,
-                        "test")) {
+                S3Stores stores = openStores(server)) {
             server.setResponse(403, body, header);
 
             assertThat(stores.findUnsafeServers()).hasSize(expectedFindingCount);
             assertThat(stores.getBuckets().getFirst().locksKeyDuringUpload()).isEqualTo(!header.contains("AmazonS3"));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "403, <html>Forbidden</html>",
+        "403, <Error><Code>AccessDenied</Code></Error>",
+        "404, ''",
+        "302, ''",
+        "200, <html>Login</html>"
+    })
+    void reportsMinioBehindAProxyThatHidesItsMode(int statusCode, String body) throws IOException {
+        try (var server = new FixedResponseServer();
+                S3Stores stores = openStores(server)) {
+            server.setResponse(statusCode, body, "Server: nginx");
+            server.retainResponse("/minio/");
+            server.setResponse(404, "<Error><Code>NoSuchKey</Code></Error>", "X-Amz-Id-2: " + "0".repeat(64));
+
+            assertThat(stores.findUnsafeServers()).singleElement().asString().contains("may be on distributed MinIO");
+        }
+    }
+
+    private static S3Stores openStores(FixedResponseServer server) {
+        return S3Stores.open(
+                StoreUri.parseList("s3://data?endpoint=http://127.0.0.1:" + server.getPort()),
+                SystemEnvironment.create(),
+                ByteBufAllocator.DEFAULT,
+                "test");
     }
 }
