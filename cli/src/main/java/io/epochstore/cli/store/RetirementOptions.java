@@ -44,12 +44,12 @@ final class RetirementOptions {
     @Option(
             names = "--lost",
             description =
-                    "The only log bucket is gone for good: retire it at once, and give up the appends that only it has. Then run 'epochstore repair'.")
+                    "The only log bucket, or two of three, are gone for good: retire them at once, and give up the appends that only they have. Then run 'epochstore repair'.")
     private boolean lost;
 
     /** Throws if the retirement of the buckets {@code indexes} must not begin. */
     void verifyRetirement(BucketEditor editor, List<Integer> indexes) {
-        indexes.forEach(index -> editor.verifyRetirement(index, lost));
+        editor.verifyRetirement(indexes, lost);
     }
 
     BucketRecord completeRetirement(StoreOption option, List<Integer> indexes) {
@@ -87,7 +87,7 @@ final class RetirementOptions {
             List<Integer> indexes,
             int recordNumber) {
         if (lost) {
-            return indexes.stream().anyMatch(index -> RetirementCheck.isInLogQuorum(container, environment, index));
+            return RetirementCheck.canLeaveWithoutRepair(container, environment, indexes);
         }
         // This reads the log.
         var inspector = new ContainerInspector(container, environment, cache);

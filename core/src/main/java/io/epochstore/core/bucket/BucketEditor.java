@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
 import io.epochstore.core.bucket.StoreOwnership.Status;
+import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Role;
@@ -132,12 +133,25 @@ public final class BucketEditor {
     }
 
     /**
-     * Throws if the retirement of bucket {@code index} would stop containers, or discard a log that can be read.
+     * Throws if the retirement of the buckets {@code indexes} would stop containers, or discard a log that can be read.
      *
-     * @param lost whether the retirement gives up the logs that only this bucket has
+     * @param lost whether the retirement gives up the logs that only these buckets have
      */
-    public void verifyRetirement(int index, boolean lost) {
+    public void verifyRetirement(List<Integer> indexes, boolean lost) {
         BucketRecord latest = readRecord();
+        List<Integer> active = latest.listActive(Role.LOG);
+        List<Integer> leaving = active.stream().filter(indexes::contains).toList();
+        if (lost && !leaving.isEmpty()) {
+            checkArgument(
+                    EpochPlacement.isMajorityLost(active, leaving::contains),
+                    "bucket %s is one of three log buckets; replace it without --lost. If two are lost, pass both to"
+                            + " 'epochstore bucket retire --lost'",
+                    leaving.getFirst());
+        }
+        indexes.forEach(index -> verifyRetirement(latest, index, lost));
+    }
+
+    private void verifyRetirement(BucketRecord latest, int index, boolean lost) {
         AddedBucket entry = requireAddedBucket(latest, index);
         if (entry.role() != Role.LOG || entry.state() == State.RETIRED) {
             return;

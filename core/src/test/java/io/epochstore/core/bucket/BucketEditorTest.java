@@ -157,18 +157,24 @@ class BucketEditorTest {
     void onlyLogBucketIsRetiredAsLostIfAndOnlyIfItIsUnreachable() {
         runScenario(1, fixture -> {
             fixture.editor.changeBuckets(Role.LOG, List.of("log"), List.of());
-            fixture.editor.verifyRetirement(1, /* lost= */ false);
-            assertThatThrownBy(() -> fixture.editor.verifyRetirement(1, /* lost= */ true))
+            fixture.editor.verifyRetirement(List.of(1), /* lost= */ false);
+            assertThatThrownBy(() -> fixture.editor.verifyRetirement(List.of(1), /* lost= */ true))
                     .hasMessageContaining("answers");
 
             fixture.setFailing("log", true);
-            fixture.editor.verifyRetirement(1, /* lost= */ true);
-            assertThatThrownBy(() -> fixture.editor.verifyRetirement(1, /* lost= */ false))
+            fixture.editor.verifyRetirement(List.of(1), /* lost= */ true);
+            assertThatThrownBy(() -> fixture.editor.verifyRetirement(List.of(1), /* lost= */ false))
                     .hasMessageContaining("pass --lost");
 
             fixture.editor.changeBuckets(Role.LOG, List.of("b", "c"), List.of());
-            fixture.editor.verifyRetirement(1, /* lost= */ false);
-            fixture.editor.verifyRetirement(1, /* lost= */ true);
+            fixture.editor.verifyRetirement(List.of(1), /* lost= */ false);
+            assertThatThrownBy(() -> fixture.editor.verifyRetirement(List.of(1), /* lost= */ true))
+                    .hasMessageContaining("one of three");
+            assertThatThrownBy(() -> fixture.editor.verifyRetirement(List.of(1, 2), /* lost= */ true))
+                    .hasMessageContaining("bucket 2 answers");
+
+            fixture.setFailing("b", true);
+            fixture.editor.verifyRetirement(List.of(1, 2), /* lost= */ true);
         });
     }
 

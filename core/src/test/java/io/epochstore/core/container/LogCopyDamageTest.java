@@ -17,6 +17,8 @@ import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.FsckOptions;
@@ -39,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -326,15 +329,112 @@ class LogCopyDamageTest {
             cluster.useBuckets(1, logBucketCount);
             cluster.openContainer("owner").close();
             cluster.injectFault(request -> request.key().endsWith(".b1"), TRANSIENT_FAILURE);
-            var store = new ContainerStore(
-                    cluster.store.connect("command", cluster.environment, cluster.allocator),
-                    CLUSTER.clusterId(),
-                    CONTAINER_ID);
-            assertThat(RetirementCheck.isInLogQuorum(store, cluster.environment, 1))
+            ContainerStore store = openStore(cluster);
+            assertThat(RetirementCheck.canLeaveWithoutRepair(store, cluster.environment, List.of(1)))
                     .isEqualTo(logBucketCount == 3);
-            assertThat(RetirementCheck.isInLogQuorum(store, cluster.environment, 4))
+            assertThat(RetirementCheck.canLeaveWithoutRepair(store, cluster.environment, List.of(4)))
+                    .isFalse();
+
+            corruptPayload(cluster, new EpochKey(CONTAINER_ID, Format.FIRST_EPOCH).format());
+            assertThat(RetirementCheck.canLeaveWithoutRepair(store, cluster.environment, List.of(1)))
                     .isFalse();
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void repairRecoversTheSurvivingCopiesAfterTheLossOfTwoLogBuckets(int survivingBucket) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.append(owner, writer.newAppend(1, "one"));
+            cluster.await(owner.checkpointNow());
+            cluster.append(owner, writer.newAppend(2, "two"));
+            cluster.sleepMillis(1000);
+            cluster.injectFault(request -> request.key().endsWith(".b" + survivingBucket), TRANSIENT_FAILURE);
+            cluster.append(owner, writer.newAppend(3, "three"));
+            List<Integer> lostBuckets =
+                    Stream.of(1, 2, 3).filter(index -> index != survivingBucket).toList();
+            assertThat(RetirementCheck.canLeaveWithoutRepair(openStore(cluster), cluster.environment, lostBuckets))
+                    .isFalse();
+
+            Container next = retireAndRepair(cluster, buckets, owner, lostBuckets);
+
+            assertThat(cluster.readAll(next, writer)).isEqualTo("onetwo");
+            assertThat(cluster.openStoredSegment("a").getSegment().sealed()).isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void oneRetiredBucketOfThreeHidesNoCommittedSlot(int bucketWithoutCopy) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.injectFault(request -> request.key().endsWith(".b" + bucketWithoutCopy), TRANSIENT_FAILURE);
+            cluster.append(owner, writer.newAppend(1, "one"));
+
+            Container next = retireAndRepair(cluster, buckets, owner, List.of(1));
+
+            assertThat(cluster.readAll(next, writer)).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void repairRecoversTheCheckpointAfterTheLossOfAFormerOnlyLogBucket() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 1);
+            Container first = cluster.openContainer("first");
+            Writer writer = cluster.createSegment(first, "a");
+            cluster.append(first, writer.newAppend(1, "one"));
+            cluster.await(first.checkpointNow());
+            cluster.append(first, writer.newAppend(2, "two"));
+            first.close();
+            buckets.addLogBuckets(2);
+            Container second = cluster.createContainer("second", CONTAINER_ID);
+            cluster.sleepMillis(5000);
+            cluster.await(second.open(TakeoverHint.NONE));
+            ContainerStore store = openStore(cluster);
+            assertThat(RetirementCheck.canLeaveWithoutRepair(store, cluster.environment, List.of(2)))
+                    .isTrue();
+            assertThat(RetirementCheck.canLeaveWithoutRepair(store, cluster.environment, List.of(1)))
+                    .isFalse();
+
+            Container next = retireAndRepair(cluster, buckets, second, List.of(1));
+
+            assertThat(cluster.readAll(next, writer)).isEqualTo("one");
+            assertThat(cluster.openStoredSegment("a").getSegment().sealed()).isTrue();
+        });
+    }
+
+    /** Stops {@code owner}, verifies that only a repair opens the container without {@code lostBuckets}, and returns its next owner. */
+    private static Container retireAndRepair(
+            TestCluster cluster, SimulatedBuckets buckets, Container owner, List<Integer> lostBuckets) {
+        owner.close();
+        cluster.sleepMillis(1000);
+        cluster.clearFaults();
+        lostBuckets.forEach(index -> cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b" + index)));
+        buckets.replaceLostBuckets(lostBuckets);
+        Container blocked = cluster.createContainer("blocked", CONTAINER_ID);
+        cluster.sleepMillis(5000);
+        var _ = blocked.open(TakeoverHint.NONE);
+        cluster.sleepMillis(10_000);
+        assertThat(blocked.getStatus().state()).isEqualTo(ContainerStatus.State.DAMAGED);
+        blocked.close();
+        repairContainer(cluster, buckets);
+        Container next = cluster.openContainer("next");
+        assertThat(cluster.append(next, cluster.createSegment(next, "b").newAppend(1, "new")))
+                .isZero();
+        return next;
+    }
+
+    private static ContainerStore openStore(TestCluster cluster) {
+        return new ContainerStore(
+                cluster.store.connect("command", cluster.environment, cluster.allocator),
+                CLUSTER.clusterId(),
+                CONTAINER_ID);
     }
 
     private static void appendAndStop(TestCluster cluster, Container owner, Writer writer) {

@@ -214,8 +214,17 @@ public final class SimulatedBuckets {
 
     /** Replaces the lost log bucket, and retires it without waiting for the containers. */
     public void replaceLostBucket() {
-        addBuckets(Role.LOG, 1, List.of(lostBucket));
-        latestRecord = editor.completeRetirement(lostBucket);
+        replaceLostBuckets(List.of(lostBucket));
+    }
+
+    /** Replaces the log buckets {@code indexes}, and retires them without waiting for the containers. */
+    public void replaceLostBuckets(List<Integer> indexes) {
+        addBuckets(Role.LOG, indexes.size(), indexes);
+        indexes.forEach(index -> latestRecord = editor.completeRetirement(index));
+    }
+
+    public void addLogBuckets(int count) {
+        addBuckets(Role.LOG, count, List.of());
     }
 
     public void addChunkBucket() {

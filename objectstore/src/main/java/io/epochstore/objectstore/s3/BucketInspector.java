@@ -1,9 +1,9 @@
 package io.epochstore.objectstore.s3;
 
-import io.epochstore.objectstore.s3.MinioDetector.Mode;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.s3.MinioDetector.Mode;
 import io.epochstore.runtime.Environment;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
@@ -66,8 +66,7 @@ final class BucketInspector {
         var identityCall = new S3Call<>(
                 "GET", absentKey, client.newObjectRequest(HttpMethod.GET, absentKey), MinioDetector::decodeIsMinio);
         String path = MinioDetector.DISTRIBUTED_MODE_PATH;
-        var modeCall =
-                new S3Call<>("GET", path, new S3Request(HttpMethod.GET, path), MinioDetector::decodeMode);
+        var modeCall = new S3Call<>("GET", path, new S3Request(HttpMethod.GET, path), MinioDetector::decodeMode);
         Mode mode = executeWithRetries(identityCall) ? executeWithRetries(modeCall) : Mode.SINGLE_SERVER;
         if (mode == Mode.UNKNOWN) {
             addFinding("it may be on distributed MinIO, which is unsupported: a proxy does not forward GET " + path

@@ -37,7 +37,8 @@ final class MinioDetector {
     /** Decodes the response to a GET of {@link #DISTRIBUTED_MODE_PATH}. */
     static Mode decodeMode(FullHttpResponse response) throws ErrorResponseException {
         throwIfUnavailable(response);
-        if (isMinio(response) && !ErrorResponseException.parseError(response).getText("Code").isEmpty()) {
+        if (isMinio(response)
+                && !ErrorResponseException.parseError(response).getText("Code").isEmpty()) {
             return Mode.SINGLE_SERVER;
         }
         return response.status().code() == 403 && !response.content().isReadable() ? Mode.DISTRIBUTED : Mode.UNKNOWN;

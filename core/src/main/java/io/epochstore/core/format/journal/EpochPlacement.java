@@ -12,6 +12,7 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.objectstore.BucketLayout;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The buckets of one epoch's journal and log. Each is an index or {@link ChunkKey#HASHED}.
@@ -64,9 +65,14 @@ public record EpochPlacement(int bucketRecordNumber, int recordBucket, int journ
         return buckets.isReachable(journalBucket) && unreachableCount <= nextLog.size() / 2;
     }
 
-    /** Returns whether the log has one bucket, which is retired. Only a loss of that bucket leaves a latest epoch so. */
+    /** Returns whether one of {@code logBuckets} is retired. Only a loss of that bucket leaves a latest epoch so. */
     public static boolean isLogRetired(List<Integer> logBuckets, BucketDirectory buckets) {
-        return logBuckets.size() == 1 && buckets.getRecord().isRetired(logBuckets.getFirst());
+        return logBuckets.stream().anyMatch(buckets.getRecord()::isRetired);
+    }
+
+    /** Returns whether the lost ones of {@code logBuckets} may have held all copies of a committed slot. */
+    public static boolean isMajorityLost(List<Integer> logBuckets, Predicate<Integer> isLost) {
+        return logBuckets.stream().filter(isLost).count() >= Math.min(2, logBuckets.size());
     }
 
     public JournalKey getJournalKey(int containerId, long epoch, long offset) {

@@ -1,8 +1,11 @@
 package io.epochstore.core.tools.inspect;
 
+import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.journal.LogRange;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.metadata.DamagedExtentRow;
@@ -10,7 +13,10 @@ import io.epochstore.core.read.range.ExtentReader;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.runtime.Environment;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Decides whether a container has left a log bucket for good. */
 public final class RetirementCheck {
@@ -36,15 +42,27 @@ public final class RetirementCheck {
     }
 
     /**
-     * Returns whether {@code bucket} is one of three that hold the latest epoch's log. It must not be retired then, even if
-     * it is lost, since it would vote that a committed slot is absent. Needs no answer from it. Blocks.
+     * Returns whether the latest epoch has its log in one of {@code lostBuckets}, and a takeover can still read all its live
+     * log. Their retirement would then force a needless repair. Needs no answer from them. Blocks.
      */
-    public static boolean isInLogQuorum(ContainerStore store, Environment environment, int bucket) {
-        return new Takeover(store, environment)
-                .findLatestRecord()
-                .map(latest -> latest.snapshot().placement().logBuckets())
-                .filter(logBuckets -> logBuckets.size() > 1 && logBuckets.contains(bucket))
-                .isPresent();
+    public static boolean canLeaveWithoutRepair(
+            ContainerStore store, Environment environment, List<Integer> lostBuckets) {
+        Predicate<List<Integer>> hasMajority =
+                buckets -> !EpochPlacement.isMajorityLost(buckets, lostBuckets::contains);
+        try {
+            return new Takeover(store, environment)
+                    .findLatestRecord()
+                    .map(EpochRecord::snapshot)
+                    .filter(state ->
+                            state.inheritedLog().stream().map(LogRange::buckets).allMatch(hasMajority))
+                    .map(state -> state.placement().logBuckets())
+                    .filter(hasMajority)
+                    .filter(buckets -> !Collections.disjoint(buckets, lostBuckets)
+                            && !EpochPlacement.isLogRetired(buckets, store.buckets()))
+                    .isPresent();
+        } catch (CorruptObjectException _) {
+            return false;
+        }
     }
 
     private static boolean inheritsFrom(JournalState journal, int bucket) {

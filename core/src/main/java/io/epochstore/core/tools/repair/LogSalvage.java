@@ -2,6 +2,7 @@ package io.epochstore.core.tools.repair;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.LogRange;
@@ -59,6 +60,12 @@ final class LogSalvage {
         JournalState state = journal.getState();
         slots = SurvivingSlots.listLog(context, state.epoch());
         slots.readSlots(slots.getStoredOffsets().tailSet(state.logStart()));
+        if (EpochPlacement.isMajorityLost(
+                        state.placement().logBuckets(),
+                        context.getStore().buckets().getRecord()::isRetired)
+                && !slots.isSealedByOwner()) {
+            slots.reportLostTail(state.logStart());
+        }
         boolean exact = journal.isLogStartExact(state.epoch());
         // A slot that the operator has reported as lost may instead be the next one of a running owner.
         long lowestSeal = sealFirstFreeSlot(state.logStart());

@@ -1,7 +1,9 @@
 package io.epochstore.core.tools.repair;
 
+import com.google.common.primitives.Longs;
 import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalRecord;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
@@ -114,11 +116,21 @@ final class SurvivingSlots<T> {
                 new SlotAccess<>(
                         copies::apply,
                         offset -> toObserved(quorum.readAllCopies(copies.apply(offset))),
-                        // A retired bucket accepts no commit, as if every slot were sealed.
-                        (offset, seal) -> EpochPlacement.isLogRetired(
-                                        buckets, context.getStore().buckets())
-                                ? new Observed<>(new Slot.Sealed<>(0), copies.apply(offset))
-                                : toObserved(quorum.sealSlot(copies.apply(offset), seal, fences))));
+                        (offset, seal) -> sealLogSlot(context, quorum, copies.apply(offset), seal, fences)));
+    }
+
+    /** A retired bucket accepts no commit, as if every slot were sealed, but says nothing about an earlier one. */
+    private static Observed<StoredLogHeader> sealLogSlot(
+            RepairContext context, LogQuorum quorum, List<LogKey> copies, byte[] seal, Fences fences) {
+        BucketRecord buckets = context.getStore().buckets().getRecord();
+        List<LogKey> retired =
+                copies.stream().filter(copy -> buckets.isRetired(copy.bucket())).toList();
+        List<LogKey> surviving =
+                copies.stream().filter(copy -> !retired.contains(copy)).toList();
+        int majority = LogQuorum.computeMajority(copies.size());
+        return retired.size() >= majority
+                ? new Observed<>(new Slot.Sealed<>(0), retired.subList(0, majority))
+                : toObserved(quorum.sealSlot(surviving, seal, fences));
     }
 
     private static Observed<StoredLogHeader> toObserved(LogQuorum.Observation observation) {
@@ -168,6 +180,12 @@ final class SurvivingSlots<T> {
     /** Like {@link #getProvenOffset}, but assumes that the slots which were reported as missing were committed too. */
     long getReportedOffset() {
         return Math.max(getProvenOffset(), missingOffsets.isEmpty() ? 0 : missingOffsets.last() + 1);
+    }
+
+    /** Reports the first slot from {@code startOffset} on that follows all written and proven ones as missing. */
+    void reportLostTail(long startOffset) {
+        missingOffsets.add(
+                Longs.max(startOffset, getProvenOffset(), writtenOffsets.isEmpty() ? 0 : writtenOffsets.last() + 1));
     }
 
     /** Returns whether any slot that was read has the owner's content. */
