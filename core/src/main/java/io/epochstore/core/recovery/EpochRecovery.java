@@ -252,7 +252,8 @@ final class EpochRecovery {
         return hint.epoch() == getEpoch() ? hint : TakeoverHint.NONE;
     }
 
-    private JournalState scanJournal(TakeoverHint hint) {
+    /** Returns the last journal version that has been written. */
+    JournalState scanJournal(TakeoverHint hint) {
         journal.scan(restrictHint(hint).journalOffset());
         return replayJournal();
     }

@@ -370,6 +370,11 @@ public final class Takeover {
             if (latest.mayDependOnLastJournalRecord()) {
                 recovery.tryReadCommitted(hint).ifPresent(verifyJournalEnd);
             }
+            if (hint.listedEpoch().restoreAccepted() && !latest.isSkipped()) {
+                CollectedJournal.findLoss(store, recovery.scanJournal(hint)).ifPresent(loss -> {
+                    throw loss;
+                });
+            }
             return recovery.seal(hint);
         });
         sealDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);

@@ -14,22 +14,16 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
-import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.simulation.SimulatedBuckets;
-import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.core.tools.inspect.StoredSegment;
-import io.epochstore.core.tools.repair.Repair;
-import io.epochstore.core.tools.repair.RepairOptions;
 import io.epochstore.knownbug.KnownBug;
-import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.runtime.Environment;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.io.ByteArrayOutputStream;
@@ -188,7 +182,7 @@ class LogCopyDamageTest {
             appendAndStop(cluster, owner, writer);
             corruptPayload(cluster, "c3/E1/log/O2.b1");
 
-            repairContainer(cluster, buckets);
+            cluster.repairContainer(buckets);
 
             assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
         });
@@ -226,9 +220,9 @@ class LogCopyDamageTest {
             cluster.getObjects().remove(SECOND_RECORD);
 
             cluster.injectFault(request -> request.key().endsWith("E1/log/O2.b3"), TRANSIENT_FAILURE);
-            assertThatThrownBy(() -> repairContainer(cluster, buckets)).hasMessageContaining("does not answer");
+            assertThatThrownBy(() -> cluster.repairContainer(buckets)).hasMessageContaining("does not answer");
             cluster.clearFaults();
-            repairContainer(cluster, buckets);
+            cluster.repairContainer(buckets);
 
             assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
         });
@@ -311,7 +305,7 @@ class LogCopyDamageTest {
             cluster.sleepMillis(10_000);
             assertThat(blocked.getStatus().state()).isEqualTo(ContainerStatus.State.DAMAGED);
             blocked.close();
-            repairContainer(cluster, buckets);
+            cluster.repairContainer(buckets);
 
             Container next = cluster.openContainer("next");
             assertThat(cluster.readAll(next, writer)).isIn(ownerRuns ? List.of("one", "onetwo") : List.of("one"));
@@ -423,7 +417,7 @@ class LogCopyDamageTest {
         cluster.sleepMillis(10_000);
         assertThat(blocked.getStatus().state()).isEqualTo(ContainerStatus.State.DAMAGED);
         blocked.close();
-        repairContainer(cluster, buckets);
+        cluster.repairContainer(buckets);
         Container next = cluster.openContainer("next");
         assertThat(cluster.append(next, cluster.createSegment(next, "b").newAppend(1, "new")))
                 .isZero();
@@ -457,16 +451,6 @@ class LogCopyDamageTest {
     private static void corruptPayload(TestCluster cluster, String key) {
         byte[] bytes = cluster.getObjects().get(key);
         bytes[bytes.length - 1]++;
-    }
-
-    private static void repairContainer(TestCluster cluster, SimulatedBuckets buckets) {
-        Environment environment = cluster.environment;
-        ObjectStore objects = cluster.store.connect("repair", environment, cluster.allocator);
-        BucketDirectory directory = buckets.openDirectory(objects, environment);
-        cluster.sleepMillis(1000);
-        var options = new RepairOptions(FsckOptions.FULL, List.of(), false, false);
-        new Repair(objects, directory, CLUSTER, environment, options, _ -> CONTAINER_ID)
-                .repairContainers(List.of(CONTAINER_ID), _ -> {});
     }
 
     private static String exportText(StoredSegment segment) {

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.simulation.SimulatedBuckets;
@@ -38,12 +42,7 @@ class RestoreTest {
         Map<String, byte[]> backup = Map.copyOf(formatBucket);
         for (int count = 0; count < discardedEpochCount; count++) {
             // A handoff leaves no seal, so these epochs have no key in the log buckets.
-            Container target = cluster.createContainer("original", CONTAINER_ID);
-            HandoffOffer offer =
-                    cluster.await(target.createOffer(owner.getStatus().epoch()));
-            cluster.await(
-                    target.acceptHandoff(cluster.await(owner.handOffTo(offer)).orElseThrow()));
-            owner = target;
+            owner = handOffContainer(cluster, owner);
         }
         for (int sequence = 2; sequence <= 5; sequence++) {
             cluster.append(owner, writer.newAppend(sequence, "old;"));
@@ -116,6 +115,67 @@ class RestoreTest {
 
             assertOnlyNewAppendsFollow(cluster, startWithoutEvidence(cluster, /* restoreAccepted= */ true), writer);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void epochWhoseJournalWasCollectedBetweenTwoBackupsIsRepaired(boolean successorAppends, boolean hasRepairSeal) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            buckets.addChunkBucket();
+            Container owner = openWithJournalInAddedBucket(cluster);
+            TestCluster.Writer writer = cluster.createSegment(owner, "truck");
+            for (int sequence = 1; sequence <= 3; sequence++) {
+                cluster.append(owner, writer.newAppend(sequence, "restored;"));
+                cluster.await(owner.checkpointNow());
+            }
+            cluster.await(owner.collectNow());
+            Map<String, byte[]> formatBucket = Maps.filterKeys(cluster.getObjects(), key -> LAYOUT.locate(key) == 0);
+            Map<String, byte[]> backup = Map.copyOf(formatBucket);
+            Container successor = handOffContainer(cluster, owner);
+            if (successorAppends) {
+                cluster.append(successor, writer.newAppend(4, "later;"));
+            }
+            cluster.await(successor.collectNow());
+            successor.close();
+            cluster.sleepMillis(1000);
+            formatBucket.clear();
+            formatBucket.putAll(backup);
+            long nextEpoch = cluster.createInspector().getVersion().journal().epoch() + 1;
+
+            Container blocked = startWithoutEvidence(cluster, /* restoreAccepted= */ true);
+            if (hasRepairSeal) {
+                // A repair creates this seal before its claim, here while the takeover rereads the journal.
+                cluster.sleepMillis(2000);
+                var key = new JournalKey(CONTAINER_ID, nextEpoch, JournalState.FIRST_SLOT);
+                cluster.getObjects().put(key.format(), Envelope.encodeSeal(TestCluster.CLUSTER.clusterId(), key));
+            }
+            Set<String> storedKeys = Set.copyOf(cluster.getObjects().keySet());
+            cluster.sleepMillis(10_000);
+            assertThat(blocked.getStatus().state()).isNotEqualTo(ContainerStatus.State.SERVING);
+            assertThat(cluster.getObjects().keySet()).isEqualTo(storedKeys);
+            cluster.repairContainer(buckets);
+            blocked.close();
+
+            assertThat(cluster.readAll(startWithoutEvidence(cluster, /* restoreAccepted= */ true), writer))
+                    .startsWith("restored;".repeat(3));
+        });
+    }
+
+    private static Container openWithJournalInAddedBucket(TestCluster cluster) {
+        Container owner = cluster.openContainer("original");
+        while (cluster.createInspector().getVersion().journal().placement().journalBucket() != 1) {
+            cluster.sleepMillis(1000);
+            owner = handOffContainer(cluster, owner);
+        }
+        return owner;
+    }
+
+    private static Container handOffContainer(TestCluster cluster, Container owner) {
+        Container target = cluster.createContainer("original", CONTAINER_ID);
+        HandoffOffer offer = cluster.await(target.createOffer(owner.getStatus().epoch()));
+        cluster.await(target.acceptHandoff(cluster.await(owner.handOffTo(offer)).orElseThrow()));
+        return target;
     }
 
     @Test

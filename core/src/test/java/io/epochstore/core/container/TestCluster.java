@@ -35,6 +35,8 @@ import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
 import io.epochstore.core.tools.inspect.StoredSegment;
+import io.epochstore.core.tools.repair.Repair;
+import io.epochstore.core.tools.repair.RepairOptions;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Clock;
@@ -158,6 +160,15 @@ final class TestCluster {
     /** Checks the whole store, without latency or faults. */
     FsckReport runFsck() {
         return new Fsck(store.getBackingStore(), CLUSTER, environment, FsckOptions.FULL).run();
+    }
+
+    void repairContainer(SimulatedBuckets buckets) {
+        ObjectStore objects = store.connect("repair", environment, allocator);
+        BucketDirectory directory = buckets.openDirectory(objects, environment);
+        sleepMillis(1000);
+        var options = new RepairOptions(FsckOptions.FULL, List.of(), false, false);
+        new Repair(objects, directory, CLUSTER, environment, options, _ -> CONTAINER_ID)
+                .repairContainers(List.of(CONTAINER_ID), _ -> {});
     }
 
     /** Opens {@code name} from the store alone, as the client {@code export}. */

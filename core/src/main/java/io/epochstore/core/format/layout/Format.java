@@ -32,5 +32,8 @@ public final class Format {
     /** The limit on live log bytes of a container, over all epochs. */
     public static final long MAX_LIVE_LOG_BYTES = 2L << 30;
 
+    /** A repair numbers its table and segment chunks from this value on, which no owner reaches. */
+    public static final long MIN_REPAIR_CHUNK_NUMBER = 1L << 40;
+
     private Format() {}
 }

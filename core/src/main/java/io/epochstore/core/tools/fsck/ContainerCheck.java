@@ -1,5 +1,6 @@
 package io.epochstore.core.tools.fsck;
 
+import io.epochstore.core.recovery.CollectedJournal;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Phase;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
@@ -35,6 +36,11 @@ record ContainerCheck(CheckContext context, boolean findsLeaks, Consumer<List<Fs
 
     private void verifyIntents() {
         ContainerInspector inspector = context.inspector();
+        CollectedJournal.findLoss(inspector.getStore(), inspector.getVersion().journal())
+                .filter(_ -> !inspector
+                        .getStore()
+                        .isSuperseded(inspector.getVersion().journal().epoch()))
+                .ifPresent(context.findings()::addDamage);
         var check = new IntentCheck(
                 inspector.getStore(),
                 context.environment().scheduler(),

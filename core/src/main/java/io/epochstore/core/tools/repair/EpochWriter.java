@@ -3,6 +3,7 @@ package io.epochstore.core.tools.repair;
 import com.google.common.collect.Iterators;
 import io.epochstore.core.format.chunk.ChunkBuilder;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
@@ -33,7 +34,6 @@ import java.util.function.Predicate;
  * it, they are orphans. Their numbers start at a random value beyond any that an owner uses, so contenders share no key.
  */
 final class EpochWriter {
-    private static final long MIN_FIRST_NUMBER = 1L << 40;
     private static final long MAX_FIRST_NUMBER = 1L << 56;
 
     /** Larger copies are written one at a time, which bounds the memory. */
@@ -58,7 +58,7 @@ final class EpochWriter {
         this.epoch = epoch;
         tableStore =
                 new TableStore(context.getStore(), context.getEnvironment().scheduler(), new BlockCache(0), settings);
-        nextNumber = context.getEnvironment().random().nextLong(MIN_FIRST_NUMBER, MAX_FIRST_NUMBER);
+        nextNumber = context.getEnvironment().random().nextLong(Format.MIN_REPAIR_CHUNK_NUMBER, MAX_FIRST_NUMBER);
     }
 
     /** Returns the changes to an empty tree. */

@@ -18,6 +18,7 @@ import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.log.StoredLogHeader;
+import io.epochstore.core.recovery.CollectedJournal;
 import io.epochstore.core.recovery.EpochRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -78,6 +79,11 @@ final class JournalSalvage {
                 .or(this::readFirstVersion)
                 .orElseGet(() -> reconstructFirstVersion(previousVersion));
         LongStream.range(state.offset() + 1, endOffset).forEach(this::replaySlot);
+        if (isCollected()) {
+            // Any number of records are lost, and so may be chunks that they have published.
+            firstUnrecordedEpoch = Math.min(firstUnrecordedEpoch, epoch);
+            publications.addLostTableList(state.tables());
+        }
         // The first slot excludes a second claimant, so it must stay occupied.
         var _ = slots.trySeal(JournalState.FIRST_SLOT);
     }
@@ -181,6 +187,16 @@ final class JournalSalvage {
             throw new FencedException(key, "another contender claimed the epoch");
         }
         return lastVersion;
+    }
+
+    private boolean isCollected() {
+        return context.isDamaged(slots.getKey(JournalState.FIRST_SLOT + 1))
+                && LongStream.range(JournalState.FIRST_SLOT + 1, endOffset).noneMatch(slots::isWritten)
+                && readFirstVersion()
+                        .flatMap(first -> findDelta(JournalState.FIRST_SLOT)
+                                .map(delta -> first.applyEdits(delta.edits(), delta.timeMillis())))
+                        .flatMap(last -> CollectedJournal.findLoss(context.getStore(), last))
+                        .isPresent();
     }
 
     private void readLastSlots() {
