@@ -1,7 +1,7 @@
 # Open: a snapshot at the original's URI passes for the original
 
 - **Found by** the developers, by reasoning; an independent model tester then reproduced it at another endpoint, which is fixed.
-- **Symptom:** such a snapshot serves without acceptance if ZooKeeper is empty, or if it is no older than the last evidence. If only a test cluster resolves the URI to it, that cluster writes in the original's added buckets.
+- **Symptom:** such a snapshot serves without acceptance if ZooKeeper is empty, or if it is no older than the last evidence. If only a test cluster resolves the URI to it, that cluster can write in the added buckets of a stopped original.
 - **Cause:** its URI, name, times and bytes are those that the original had.
 - **Fix:** none; see below.
 - **Cost:** none.
@@ -14,4 +14,6 @@ source of a move, a copy that a test cluster has served, or a backup without own
 
 An independent model tester of the operator's tools showed the same with `rclone sync --checksum`, which leaves the permanent objects untouched.
 
-It does not cover a test cluster beside a *running* original, which could refuse a request in each added bucket. That was not built.
+It does not cover a test cluster beside a *running* original, which is fixed. A node that requests the store for another ZooKeeper repeats the request in each
+added bucket, where the original's nodes refuse it (`StoreIdentityTest.snapshotAtTheOriginalEndpointUsesTheAddedBucketOnlyAfterTheOriginalStops`). That costs each node one GET
+for each added bucket every 2 s. Nobody refuses if the original is stopped or lacks its ZooKeeper, if no shared bucket answers within 15 s, or if ZooKeeper's data was copied too.

@@ -283,6 +283,25 @@ class StoreIdentityTest {
     }
 
     @Test
+    void snapshotAtTheOriginalEndpointUsesTheAddedBucketOnlyAfterTheOriginalStops() throws IOException {
+        cluster.getNode("node-0").drainAndClose();
+        cluster.addLogBucket();
+        cluster.startNode("node-0");
+        appendText("node-0", "B");
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("other", replicateBucket(""), ensemble);
+
+            awaitConflict("other", "through its node node-0");
+
+            appendText("node-0", "C");
+            assertThat(readText("node-0")).isEqualTo("ABC");
+            cluster.getNode("node-0").close();
+            assertThat(cluster.getNode("other").awaitAdmission(TIMEOUT.multipliedBy(2))).isTrue();
+            cluster.getNode("other").close();
+        }
+    }
+
+    @Test
     void restoredLogBucketWaitsForAcceptanceAfterCrash() {
         cluster.addLogBucket();
         cluster.getNode("node-0").close();

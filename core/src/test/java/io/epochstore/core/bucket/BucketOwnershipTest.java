@@ -1,5 +1,7 @@
 package io.epochstore.core.bucket;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static io.epochstore.core.bucket.BucketFixture.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -308,6 +310,27 @@ class BucketOwnershipTest {
                     .hasMessageContaining("nodes are using the store");
 
             fixture.acceptAllUris();
+            assertWritesTo(fixture, ORIGINAL, "extra");
+        });
+    }
+
+    @Test
+    void stoppedOriginalStartsAfterARelocationThroughAPortForward() {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, false);
+            List.of(ORIGINAL, "extra").forEach(name -> fixture.addAlias(name, name + "@forward"));
+            BucketEditor editor = fixture.createEditor(List.of("format0@forward"));
+            List.of(ORIGINAL, "extra").forEach(fixture::rejectUri);
+
+            // A refusal would be correct too.
+            var _ = catchThrowable(() -> editor.relocateBucket(1, "extra@forward", false, () -> {}));
+
+            fixture.acceptAllUris();
+            List.of("format0@forward", "extra@forward").forEach(fixture::rejectUri);
+            KnownBug.expectFailure(
+                    "bug-relocate-through-port-forward",
+                    () -> assertThatCode(() -> createObject(fixture.startWriter(ORIGINAL))).doesNotThrowAnyException());
+            fixture.editor.relocateBucket(1, "extra", true, () -> {});
             assertWritesTo(fixture, ORIGINAL, "extra");
         });
     }

@@ -6,6 +6,7 @@ import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EnsembleRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.server.assignment.ClusterView;
 import java.time.Duration;
 import java.util.HashSet;
@@ -51,31 +52,42 @@ final class EnsembleArbiter {
     private @Nullable EnsembleRecord foreignRequest;
     private long foreignRequestNanos;
 
-    EnsembleArbiter(IdentityContext context) {
-        this.context = context;
-        this.records = new EnsembleRecords(context.createStripedStore(), context.clusterId());
-    }
+    /** The restore count at the last search for the latest record. */
+    private long searchedRestoreCount = -1;
 
-    /** Searches for the latest record, at the start and after the store may have been restored. */
-    void findLatestRecord() {
-        latestNumber = Math.max(0, records.findLatestNumber() - 1);
-        latest = null;
+    /** {@code store} holds the records, and retries its requests. */
+    EnsembleArbiter(IdentityContext context, ObjectStore store) {
+        this.context = context;
+        this.records = new EnsembleRecords(store, context.clusterId());
     }
 
     /**
      * Takes the next step of a starting node, and returns whether its ensemble has the store.
      *
+     * @param whileRequested runs before this node grants a request of its ensemble, and throws to prevent that
      * @throws IdentityConflictException if another ensemble has refused the latest request
      */
-    boolean tryAcquireStore() {
+    boolean tryAcquireStore(Runnable whileRequested) {
+        return tryAcquire(/* grantsFirstRecord= */ true, whileRequested);
+    }
+
+    /** Like {@link #tryAcquireStore}, for an added bucket, which can be in use without any record. */
+    boolean tryAcquireBucket() {
+        return tryAcquire(/* grantsFirstRecord= */ false, () -> {});
+    }
+
+    private boolean tryAcquire(boolean grantsFirstRecord, Runnable whileRequested) {
         long ensembleId = recordEnsembleId(context.coordinator().getView());
         readNewRecords();
         EnsembleRecord current = latest;
         if (current == null) {
-            appendRecord(ensembleId, /* granted= */ latestNumber == 0);
+            appendRecord(ensembleId, /* granted= */ grantsFirstRecord && latestNumber == 0);
         } else if (isOwn(current)) {
-            if (!current.granted() && hasElapsed(latestReadNanos, REQUEST_TIMEOUT)) {
-                appendRecord(ensembleId, /* granted= */ true);
+            if (!current.granted()) {
+                whileRequested.run();
+                if (hasElapsed(latestReadNanos, REQUEST_TIMEOUT)) {
+                    appendRecord(ensembleId, /* granted= */ true);
+                }
             }
         } else if ((current.granted() && !requested)
                 || hasElapsed(latestReadNanos, current.granted() ? RETRY_INTERVAL : REQUEST_TIMEOUT.multipliedBy(2))) {
@@ -92,19 +104,26 @@ final class EnsembleArbiter {
      * @throws IdentityConflictException if another ensemble has acquired the store, and refuses to return it
      */
     Optional<String> retainStore() {
-        recordEnsembleId(context.coordinator().getView());
-        readNewRecords();
-        EnsembleRecord current = latest;
-        if (current != null && confirmForeign(current)) {
-            if (current.granted()) {
-                reacquireStore();
-            } else {
-                appendRecord(recordEnsembleId(context.coordinator().getView()), /* granted= */ true);
-            }
+        if (refuseRequest()) {
+            reacquireStore();
         }
         return Optional.ofNullable(foreignRequest)
                 .filter(request -> !isOwn(request) && !hasElapsed(foreignRequestNanos, CONFLICT_DURATION))
                 .map(this::describeConflict);
+    }
+
+    /** Refuses the request of another ensemble, if there is one. Returns whether another ensemble already has a grant. */
+    boolean refuseRequest() {
+        recordEnsembleId(context.coordinator().getView());
+        readNewRecords();
+        EnsembleRecord current = latest;
+        if (current == null || !confirmForeign(current)) {
+            return false;
+        }
+        if (!current.granted()) {
+            appendRecord(recordEnsembleId(context.coordinator().getView()), /* granted= */ true);
+        }
+        return current.granted();
     }
 
     /** Only a fresh view tells another ensemble from this one after a loss of its data. */
@@ -121,7 +140,7 @@ final class EnsembleArbiter {
     /** The grantee may have stopped, or be this ensemble under an id that was lost before this node saw it. */
     private void reacquireStore() {
         requested = false;
-        while (!tryAcquireStore()) {
+        while (!tryAcquireStore(() -> {})) {
             context.getScheduler().sleep(POLL_INTERVAL);
         }
     }
@@ -134,6 +153,12 @@ final class EnsembleArbiter {
     }
 
     private void readNewRecords() {
+        long restoreCount = context.coordinator().getView().assignment().getRestoreCount();
+        if (restoreCount != searchedRestoreCount) {
+            latestNumber = Math.max(0, records.findLatestNumber() - 1);
+            latest = null;
+            searchedRestoreCount = restoreCount;
+        }
         while (readNextRecord()) {
             latestNumber++;
             latestReadNanos = context.environment().clock().nanoTime();

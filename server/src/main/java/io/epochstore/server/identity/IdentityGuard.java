@@ -52,15 +52,13 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
     private final RestoredBucketCheck restoredBucketCheck;
     private final JoinCheck joinCheck;
     private final EnsembleArbiter arbiter;
+    private final AddedBucketArbiters addedBucketArbiters;
     private final CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
 
     /** By index, why an added bucket is not used. */
     private final Map<Integer, String> bucketConflicts = new ConcurrentSkipListMap<>();
 
     private volatile Optional<String> conflict = Optional.empty();
-
-    /** The restore count at the last search for the latest ensemble record. One task at a time uses it. */
-    private long searchedRestoreCount = -1;
 
     /** Each of the format {@code buckets} makes a single attempt for a call. */
     public IdentityGuard(
@@ -87,7 +85,8 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
         this.copyCheck = new CopyCheck(context);
         this.restoredBucketCheck = new RestoredBucketCheck(context);
         this.joinCheck = new JoinCheck(context, transport, copyCheck);
-        this.arbiter = new EnsembleArbiter(context);
+        this.arbiter = new EnsembleArbiter(context, context.createStripedStore());
+        this.addedBucketArbiters = new AddedBucketArbiters(context);
     }
 
     /**
@@ -185,8 +184,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
             if (!joinCheck.tryJoin()) {
                 return false;
             }
-            searchRecordsAfterRestore();
-            if (!arbiter.tryAcquireStore()) {
+            if (!arbiter.tryAcquireStore(addedBucketArbiters::acquireBuckets)) {
                 // The first controller then knows which nodes to expect, and need not wait for further ones.
                 context.coordinator().enableRegistration();
                 return false;
@@ -214,7 +212,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
     }
 
     private void retainStore() {
-        searchRecordsAfterRestore();
+        addedBucketArbiters.startRefusals();
         setConflict(arbiter.retainStore()
                 .or(() -> bucketConflicts.values().stream().findFirst())
                 .or(restoredBucketCheck::findConflict));
@@ -237,14 +235,6 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
                 LOG.debug("The owner of bucket {} will be read again", index, exception);
             }
             tasks.sleep(EnsembleArbiter.POLL_INTERVAL);
-        }
-    }
-
-    private void searchRecordsAfterRestore() {
-        long restoreCount = context.coordinator().getView().assignment().getRestoreCount();
-        if (restoreCount != searchedRestoreCount) {
-            arbiter.findLatestRecord();
-            searchedRestoreCount = restoreCount;
         }
     }
 
