@@ -162,6 +162,35 @@ class RestoreTest {
         });
     }
 
+    @Test
+    void auditKeepsTheUnreferencedChunksOfTheRestoredEpoch() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("original");
+            TestCluster.Writer writer = cluster.createSegment(owner, "truck");
+            cluster.append(owner, writer.newAppend(1, "restored;"));
+            cluster.await(owner.checkpointNow());
+            Map<String, byte[]> backup = Map.copyOf(cluster.getObjects());
+            cluster.await(owner.compactNow());
+            owner.close();
+            cluster.sleepMillis(1000);
+            Map<String, byte[]> newerChunks =
+                    Map.copyOf(Maps.filterKeys(cluster.getObjects(), key -> key.contains("/segment/")));
+            cluster.getObjects().clear();
+            cluster.getObjects().putAll(backup);
+            cluster.getObjects().putAll(newerChunks);
+
+            Container restored = startWithoutEvidence(cluster, /* restoreAccepted= */ true);
+            assertThat(cluster.readAll(restored, writer)).isEqualTo("restored;");
+            cluster.await(restored.auditNow(Format.FIRST_EPOCH));
+            cluster.await(restored.collectNow());
+
+            assertThat(newerChunks.keySet())
+                    .isNotEmpty()
+                    .isSubsetOf(cluster.getObjects().keySet());
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
     private static Container openWithJournalInAddedBucket(TestCluster cluster) {
         Container owner = cluster.openContainer("original");
         while (cluster.createInspector().getVersion().journal().placement().journalBucket() != 1) {

@@ -6,16 +6,21 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.QuarantineRow;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.recovery.EpochRecord;
+import io.epochstore.core.recovery.LossProof;
 import io.epochstore.core.write.checkpoint.Urgency;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Parallel;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -117,18 +122,53 @@ final class OrphanScanner {
                 .toList();
         List<ChunkKey> orphans = context.host().readDurable(version -> omitMarked(version.metadata(), unreferenced));
         if (!orphans.isEmpty()) {
+            Set<ChunkKey> retained = selectRestoredChunks(orphans);
             LOGGER.info(
-                    "Container {}: the audit marks {} unreferenced chunks, first {}",
+                    "Container {}: the audit marks {} unreferenced chunks and quarantines {}, first {}",
                     store.containerId(),
-                    orphans.size(),
+                    orphans.size() - retained.size(),
+                    retained.size(),
                     orphans.getFirst());
             long timeMillis = context.getTimeMillis();
             context.getScheduler()
                     .await(context.submitTransaction(
                             Urgency.IMMEDIATE,
-                            transaction -> orphans.forEach(
-                                    key -> transaction.rows().addGarbage(key, /* sizeBytes= */ 0, timeMillis))));
+                            transaction -> orphans.forEach(key -> {
+                                if (retained.contains(key)) {
+                                    transaction
+                                            .rows()
+                                            .putQuarantine(new QuarantineRow(
+                                                    key, /* permanent= */ false, "a restore left it unreferenced"));
+                                } else {
+                                    transaction.rows().addGarbage(key, /* sizeBytes= */ 0, timeMillis);
+                                }
+                            })));
         }
+    }
+
+    /**
+     * Returns the chunks of restored epochs. After backups of different ages, such a chunk may be the only copy of bytes whose
+     * referenced chunk is missing.
+     */
+    private Set<ChunkKey> selectRestoredChunks(List<ChunkKey> orphans) {
+        Map<Long, Boolean> restoredByEpoch = new HashMap<>();
+        return orphans.stream()
+                .filter(key -> LossProof.asSlot(key).isEmpty())
+                .filter(key -> restoredByEpoch.computeIfAbsent(key.epoch(), this::isRestored))
+                .collect(Collectors.toSet());
+    }
+
+    private boolean isRestored(long epoch) {
+        return isSkipped(epoch + 1) && !isSkipped(epoch);
+    }
+
+    private boolean isSkipped(long epoch) {
+        return context.host()
+                        .readDurable(version -> epoch < version.journal().epoch()
+                                && !KeyClassifier.isSuccessorRepaired(version.metadata(), store, epoch - 1))
+                && EpochRecord.readUnlessDamaged(store, epoch)
+                        .filter(EpochRecord::isSkipped)
+                        .isPresent();
     }
 
     /** Marking a backlog again at every audit would make it grow while the collector is behind. */
