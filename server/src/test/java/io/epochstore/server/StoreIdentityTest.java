@@ -43,6 +43,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts nodes on copies of a cluster's bucket, and with a second ZooKeeper. */
@@ -296,7 +297,8 @@ class StoreIdentityTest {
             appendText("node-0", "C");
             assertThat(readText("node-0")).isEqualTo("ABC");
             cluster.getNode("node-0").close();
-            assertThat(cluster.getNode("other").awaitAdmission(TIMEOUT.multipliedBy(2))).isTrue();
+            assertThat(cluster.getNode("other").awaitAdmission(TIMEOUT.multipliedBy(2)))
+                    .isTrue();
             cluster.getNode("other").close();
         }
     }
@@ -349,8 +351,9 @@ class StoreIdentityTest {
         awaitConflict("node-0", "did not stop gracefully");
     }
 
-    @Test
-    void storeWithoutAnEpochOfAnAssignmentOfFormat1WaitsForAcceptance() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"c0, lacks the epoch record c0/epoch/", "c0/E1, not where it was formatted"})
+    void copyWithAnAssignmentOfFormat1WaitsForAcceptance(String lostPrefix, String expectedText) throws Exception {
         String path = "/epochstore/" + cluster.getTopology().getClusterId();
         cluster.getNode("node-0").drainAndClose();
         try (CuratorFramework curator =
@@ -366,11 +369,11 @@ class StoreIdentityTest {
             curator.delete().forPath(path + "/changes");
         }
         InMemoryObjectStore copy = copyBucket();
-        copy.getObjects().keySet().removeIf(key -> key.matches("(c0|cluster-owner|ensemble)/.*"));
+        copy.getObjects().keySet().removeIf(key -> key.matches("(" + lostPrefix + "|cluster-owner|ensemble)/.*"));
 
         startNode("node-0", copy, "copy");
 
-        awaitConflict("node-0", "lacks the epoch record c0/epoch/");
+        awaitConflict("node-0", expectedText);
     }
 
     @Test

@@ -98,7 +98,8 @@ final class TestCluster implements AutoCloseable {
         this.containerConfig = containerConfig;
         this.allocator = allocator;
         int nodeCount = size.nodeCount();
-        this.clusterRecord = ClusterRecord.format(List.of(store), List.of("test"), size.containerCount(), new Random());
+        this.clusterRecord =
+                ClusterRecord.format(List.of(store), List.of(store.getUri()), size.containerCount(), new Random());
         this.eventLoopCount = size.eventLoopCount();
         this.zooKeeper = new TestEnsemble(directory, size.zooKeeperCount());
         IntStream.range(0, nodeCount).forEach(index -> startNode("node-" + index));

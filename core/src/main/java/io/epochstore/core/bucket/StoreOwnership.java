@@ -121,7 +121,7 @@ public final class StoreOwnership {
                     ? new UUID(
                             environment.random().nextLong(),
                             environment.random().nextLong())
-                    : status.owner().storeId();
+                    : selectStoreId(findings.getFirst(), buckets, isKnownEndpoint);
             Lineage lineage = status.needsAcceptance()
                     ? Lineage.UNACCEPTED_COPY
                     : status.owner().lineage();
@@ -134,6 +134,18 @@ public final class StoreOwnership {
     /** Throws {@link BucketOwnershipException} unless a command may write in all of {@code buckets}. Writes no record. */
     public void verifyWritable(BucketRecord buckets) {
         verifyFindings(inspectBuckets(buckets, _ -> false), _ -> false).verifyAddedBuckets(buckets);
+    }
+
+    /** Returns whether a format bucket is known not to be the one that {@code format} was given. May create probe objects. */
+    public boolean hasMovedSinceFormat() {
+        return IntStream.range(0, formatBuckets.size()).anyMatch(index -> {
+            OriginCheck check = formatBuckets.get(index);
+            return tryOpenBucket(cluster.bucketNames().get(index))
+                    .filter(original ->
+                            !original.getName().equals(check.bucket().getName())
+                                    || check.findRelation(List.of(original.getUri())) == Relation.COPY)
+                    .isPresent();
+        });
     }
 
     /** Records that a cluster serves from the format buckets, through the endpoints of this process. Returns their store id. */
@@ -169,6 +181,18 @@ public final class StoreOwnership {
                                     .map(entry -> entry.withStoreId(storeId))
                                     .toList()));
         }
+    }
+
+    /**
+     * A known endpoint proves only that a cluster of format 3 has served from the store. That may be a copy with the name of
+     * its original, so its first id must follow from its own URI.
+     */
+    private static UUID selectStoreId(Finding first, BucketRecord buckets, Predicate<OwnerRecord> isKnownEndpoint) {
+        boolean hasNoId = first.bucket().latest().isEmpty()
+                && buckets.addedBuckets().stream().allMatch(entry -> entry.storeId() == null);
+        return hasNoId && isKnownEndpoint.test(first.owner())
+                ? deriveStoreId(first.bucket().check().bucket().getUri())
+                : first.owner().storeId();
     }
 
     /** The first bucket is recorded first, so after an interruption it already has the new id. */

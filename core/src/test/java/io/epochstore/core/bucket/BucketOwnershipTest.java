@@ -1,10 +1,10 @@
 package io.epochstore.core.bucket;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static io.epochstore.core.bucket.BucketFixture.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
@@ -329,9 +329,29 @@ class BucketOwnershipTest {
             List.of("format0@forward", "extra@forward").forEach(fixture::rejectUri);
             KnownBug.expectFailure(
                     "bug-relocate-through-port-forward",
-                    () -> assertThatCode(() -> createObject(fixture.startWriter(ORIGINAL))).doesNotThrowAnyException());
+                    () -> assertThatCode(() -> createObject(fixture.startWriter(ORIGINAL)))
+                            .doesNotThrowAnyException());
             fixture.editor.relocateBucket(1, "extra", true, () -> {});
             assertWritesTo(fixture, ORIGINAL, "extra");
+        });
+    }
+
+    @Test
+    void upgradeGivesACopyOfFormat3ItsOwnStoreId() {
+        runScenario(1, fixture -> {
+            fixture.copyBucket(ORIGINAL, "format0@test");
+            addChunkBucket(fixture, "format0@test", true);
+            MonitoredBuckets node = fixture.startNode(List.of("format0@test"));
+
+            // The ZooKeeper of the copy knows its endpoint.
+            var _ = node.createStoreOwnership(List.of(fixture.openBucket("format0@test")), fixture.environment)
+                    .establishStoreId(node.getRecord(), _ -> true, _ -> true, _ -> {});
+
+            fixture.editor.changeBuckets(Role.CHUNK, List.of("shared"), List.of());
+            assertThatThrownBy(() -> fixture.createEditor(List.of("format0@test"))
+                            .changeBuckets(Role.CHUNK, List.of("shared"), List.of()))
+                    .hasMessageContaining("added to another store");
+            assertWritesTo(fixture, "format0@test", "extra");
         });
     }
 

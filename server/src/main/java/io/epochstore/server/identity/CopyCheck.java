@@ -148,6 +148,9 @@ final class CopyCheck {
                 throw newCopyError("it lacks the epoch record " + key);
             }
         });
+        if (!epochKeys.isEmpty() && context.ownership().hasMovedSinceFormat()) {
+            throw newCopyError("it is not where it was formatted, and nodes of format 1 have left no evidence");
+        }
     }
 
     private void addAttributes(StoreIdentity.Builder identity, List<Long> creationTimes) {
