@@ -23,8 +23,17 @@ import java.util.function.Predicate;
 public final class CollectedJournal {
     private CollectedJournal() {}
 
-    /** Returns the loss of the record after {@code last}, if that is the permanent first one and a key shows the loss. The result is a loss only if the epoch is still the latest afterwards. */
+    /** Returns the absence of the record after {@code last}, which is a loss if the epoch is still the latest afterwards. */
     public static Optional<CorruptObjectException> findLoss(ContainerStore store, JournalState last) {
+        JournalKey nextSlot = last.getJournalKey(last.offset() + 1);
+        return findProof(store, last)
+                // A running owner may have written the record since.
+                .filter(_ -> !(JournalRecord.readSlot(store, nextSlot) instanceof Slot.Written))
+                .map(reason -> CorruptObjectException.forMissingObject(nextSlot, reason));
+    }
+
+    /** If {@code last} is the version of the permanent first record, describes a key that contradicts an end of the journal there. */
+    public static Optional<String> findProof(ContainerStore store, JournalState last) {
         if (last.offset() != JournalState.FIRST_SLOT
                 || store.buckets().getRecord().getBucketCount() == 1) {
             return Optional.empty();
@@ -40,10 +49,7 @@ public final class CollectedJournal {
                                 store,
                                 last.epoch() + 1,
                                 key -> needsIntent(key) && store.buckets().locate(key.format()) == journalBucket)
-                        .map(key -> "the owner that wrote " + key + " has collected any records from this one on"))
-                // A running owner may have written the record since.
-                .filter(_ -> !(JournalRecord.readSlot(store, nextSlot) instanceof Slot.Written))
-                .map(reason -> CorruptObjectException.forMissingObject(nextSlot, reason));
+                        .map(key -> "the owner that wrote " + key + " has collected any records from this one on"));
     }
 
     /** A repair writes its chunks without an intent. */

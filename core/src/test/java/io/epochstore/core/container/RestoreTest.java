@@ -159,6 +159,8 @@ class RestoreTest {
 
             assertThat(cluster.readAll(startWithoutEvidence(cluster, /* restoreAccepted= */ true), writer))
                     .startsWith("restored;".repeat(3));
+            assertThat(cluster.openStoredSegment("truck").getSegment().sealed() || hasRepairSeal)
+                    .isTrue();
         });
     }
 

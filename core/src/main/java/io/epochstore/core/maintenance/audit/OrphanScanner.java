@@ -4,12 +4,13 @@ import com.google.common.base.CharMatcher;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.QuarantineRow;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.recovery.EpochRecord;
-import io.epochstore.core.recovery.LossProof;
 import io.epochstore.core.write.checkpoint.Urgency;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -153,7 +154,7 @@ final class OrphanScanner {
     private Set<ChunkKey> selectRestoredChunks(List<ChunkKey> orphans) {
         Map<Long, Boolean> restoredByEpoch = new HashMap<>();
         return orphans.stream()
-                .filter(key -> LossProof.asSlot(key).isEmpty())
+                .filter(key -> key instanceof TableKey || key instanceof PackKey || key instanceof SegmentChunkKey)
                 .filter(key -> restoredByEpoch.computeIfAbsent(key.epoch(), this::isRestored))
                 .collect(Collectors.toSet());
     }

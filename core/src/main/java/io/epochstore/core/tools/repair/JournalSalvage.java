@@ -191,11 +191,12 @@ final class JournalSalvage {
 
     private boolean isCollected() {
         return context.isDamaged(slots.getKey(JournalState.FIRST_SLOT + 1))
-                && LongStream.range(JournalState.FIRST_SLOT + 1, endOffset).noneMatch(slots::isWritten)
+                && LongStream.range(JournalState.FIRST_SLOT + 1, endOffset)
+                        .allMatch(offset -> slots.findContent(offset).isEmpty())
                 && readFirstVersion()
                         .flatMap(first -> findDelta(JournalState.FIRST_SLOT)
                                 .map(delta -> first.applyEdits(delta.edits(), delta.timeMillis())))
-                        .flatMap(last -> CollectedJournal.findLoss(context.getStore(), last))
+                        .flatMap(last -> CollectedJournal.findProof(context.getStore(), last))
                         .isPresent();
     }
 
