@@ -87,11 +87,6 @@ public record ContainerConfig(
                 memory, commit, checkpoint, table, read, compaction, newGc, journalRecordsPerEpoch, store);
     }
 
-    /** Returns the length that journals reach, with the records that an owner writes while it renews its epoch. */
-    int getExpectedJournalLength() {
-        return journalRecordsPerEpoch + Format.MAX_JOURNAL_RECORDS - DEFAULT.journalRecordsPerEpoch;
-    }
-
     public ContainerConfig withJournalRecordsPerEpoch(int newJournalRecordsPerEpoch) {
         return new ContainerConfig(
                 memory, commit, checkpoint, table, read, compaction, gc, newJournalRecordsPerEpoch, store);

@@ -53,12 +53,7 @@ final class EpochScope {
         tableStore =
                 new TableStore(store, tasks, node.blockCache(), node.config().table());
         takeoverAccount = node.takeoverBudget().openAccount(loadBytesPerSecond);
-        takeover = new Takeover(
-                takeoverStore,
-                environment,
-                takeoverAccount,
-                this::verifyJournalEnd,
-                node.config().getExpectedJournalLength());
+        takeover = new Takeover(takeoverStore, environment, takeoverAccount, this::verifyJournalEnd);
     }
 
     Environment getEnvironment() {

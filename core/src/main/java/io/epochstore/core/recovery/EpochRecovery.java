@@ -47,19 +47,13 @@ final class EpochRecovery {
     private final Map<LogKey, SlotRead<StoredLogHeader>> inheritedSlots = new HashMap<>();
     private boolean sealsObserved;
 
-    EpochRecovery(
-            ContainerStore store,
-            Scheduler scheduler,
-            TakeoverBudget.Account account,
-            EpochRecord epochRecord,
-            int expectedJournalLength) {
+    EpochRecovery(ContainerStore store, Scheduler scheduler, TakeoverBudget.Account account, EpochRecord epochRecord) {
         this.store = store;
         this.scheduler = scheduler;
         this.epochRecord = epochRecord;
 
         journal = new SlotScanner<>(
-                new SlotSequence.Journal(store, scheduler, epochRecord.snapshot(), expectedJournalLength),
-                JournalState.FIRST_SLOT);
+                new SlotSequence.Journal(store, scheduler, epochRecord.snapshot()), JournalState.FIRST_SLOT);
         headerLoader = new LogHeaderLoader(store, scheduler, account);
         logSequence = new LogSequence(headerLoader, epochRecord.snapshot());
         log = new SlotScanner<>(logSequence, 0);

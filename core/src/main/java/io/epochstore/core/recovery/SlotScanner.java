@@ -108,8 +108,7 @@ final class SlotScanner<T> {
         long origin = clampHint(hintOffset);
         long limit = startOffset + sequence.getMaxLength();
         LongStream distantProbes = hintOffset == 0 || hintOffset < startOffset
-                ? Probes.chooseBetween(
-                        origin, startOffset + sequence.getExpectedLength() + SEARCH_RESOLUTION, SEARCH_RESOLUTION)
+                ? Probes.chooseBetween(origin, limit + SEARCH_RESOLUTION, SEARCH_RESOLUTION)
                 : Probes.chooseSparse(origin, SEARCH_RESOLUTION, limit);
         // The owner usually commits a few slots after its last report. More than this margin cost another round.
         int hintMargin = Math.min(probeDistance / 2, MAX_HINT_MARGIN);

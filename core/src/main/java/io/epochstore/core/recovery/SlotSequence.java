@@ -43,16 +43,11 @@ interface SlotSequence<T> {
     /** Returns the expected limit on the number of live slots. It only shapes the search. */
     int getMaxLength();
 
-    /** Returns how many slots the first round of a search without a hint covers. A longer sequence takes more rounds. */
-    default int getExpectedLength() {
-        return getMaxLength();
-    }
-
     /** Returns the lowest slot that recovery can need if the owner has written {@code highestWritten}. */
     long getReplayStart(long highestWritten);
 
     /** A journal: serial, and replayed from its last snapshot. */
-    record Journal(ContainerStore store, Scheduler scheduler, JournalState firstVersion, int expectedLength)
+    record Journal(ContainerStore store, Scheduler scheduler, JournalState firstVersion)
             implements SlotSequence<JournalRecord> {
         @Override
         public JournalKey getKey(long offset) {
@@ -100,11 +95,6 @@ interface SlotSequence<T> {
         @Override
         public int getProbeDistance() {
             return JournalProgress.INTERVAL;
-        }
-
-        @Override
-        public int getExpectedLength() {
-            return expectedLength;
         }
 
         @Override

@@ -64,7 +64,6 @@ public final class Takeover {
     private final Scheduler scheduler;
     private final TakeoverBudget.Account account;
     private final EpochSearch epochs;
-    private final int expectedJournalLength;
     private final Consumer<RecoveredState> verifyJournalEnd;
     private @Nullable EpochRecovery prefetched;
     private @Nullable UUID offeredAttemptId;
@@ -79,7 +78,7 @@ public final class Takeover {
 
     /** Creates a takeover that waits for {@code account}. The headers that it returns stay charged to that account. */
     public Takeover(ContainerStore store, Environment environment, TakeoverBudget.Account account) {
-        this(store, environment, account, _ -> {}, Format.MAX_JOURNAL_RECORDS);
+        this(store, environment, account, _ -> {});
     }
 
     /**
@@ -87,15 +86,12 @@ public final class Takeover {
      *
      * @param verifyJournalEnd gets the state of an epoch that {@linkplain EpochRecord#mayDependOnLastJournalRecord may depend
      *     on its last record} before any seal, and throws {@link CorruptObjectException} if that record is lost
-     * @param expectedJournalLength see {@link SlotSequence#getExpectedLength}
      */
     public Takeover(
             ContainerStore store,
             Environment environment,
             TakeoverBudget.Account account,
-            Consumer<RecoveredState> verifyJournalEnd,
-            int expectedJournalLength) {
-        this.expectedJournalLength = expectedJournalLength;
+            Consumer<RecoveredState> verifyJournalEnd) {
         this.verifyJournalEnd = verifyJournalEnd;
         this.account = account;
         this.store = store;
@@ -130,7 +126,7 @@ public final class Takeover {
                             stored.header().key(), stored.header().estimateHeapBytes()));
             List<StoredLogHeader> readHeaders = prefetched == null ? List.of() : prefetched.listReadHeaders();
             prefetched = null;
-            var recovery = new EpochRecovery(store, scheduler, account, content.epochRecord(), expectedJournalLength);
+            var recovery = new EpochRecovery(store, scheduler, account, content.epochRecord());
             RecoveredState state = runUnlessSuperseded(
                     recovery, () -> recovery.loadFirstState(Iterables.concat(content.headers(), readHeaders)));
             account.releaseHeadersExcept(state.journal()::isLiveLog);
@@ -210,8 +206,7 @@ public final class Takeover {
     private boolean tryPrefetchBelow(TakeoverHint position, Consumer<JournalState> onJournal) {
         if (prefetched == null || prefetched.getEpoch() != position.epoch()) {
             prefetched = store.rereadOnFailure(() -> epochs.readHinted(position))
-                    .map(epochRecord ->
-                            new EpochRecovery(store, scheduler, account, epochRecord, expectedJournalLength))
+                    .map(epochRecord -> new EpochRecovery(store, scheduler, account, epochRecord))
                     .orElse(null);
         }
         if (prefetched != null) {
@@ -333,7 +328,7 @@ public final class Takeover {
 
     private Optional<EpochRecovery> openLatestEpoch(TakeoverHint hint) {
         Optional<EpochRecovery> latest = store.rereadOnFailure(() -> epochs.findLatest(hint))
-                .map(epochRecord -> new EpochRecovery(store, scheduler, account, epochRecord, expectedJournalLength));
+                .map(epochRecord -> new EpochRecovery(store, scheduler, account, epochRecord));
         if (latest.isPresent() && !latest.get().tryApplyEvidence(hint)) {
             verifySupersededEvidence(latest.get(), hint);
         }

@@ -132,19 +132,6 @@ class LifecycleTest {
     }
 
     @Test
-    void takeoverWithoutHintProbesOnlyTheJournalLengthThatItsLimitPermits() {
-        runScenario(ContainerConfig.DEFAULT.withJournalRecordsPerEpoch(16), cluster -> {
-            cluster.openContainer("a").close();
-            List<String> keys = new ArrayList<>();
-            cluster.store.addObserver(request -> keys.add(request.key()));
-
-            cluster.openContainer("b");
-
-            assertThat(keys).filteredOn(key -> key.contains("/E1/journal/")).hasSizeBetween(1, 64);
-        });
-    }
-
-    @Test
     void renewalDoesNotRefuseAppendThatWaitsForCheckpoint() {
         CommitSettings defaults = ContainerConfig.DEFAULT.commit();
         ContainerConfig config = ContainerConfig.DEFAULT
