@@ -26,6 +26,12 @@ final class SlotScanner<T> {
     /** An interval up to this long is read whole, and not searched further. */
     private static final int SEARCH_RESOLUTION = 32;
 
+    /** Without a hint, the first round probes this many slots at a stride of {@link #SEARCH_RESOLUTION}: all of a log. */
+    private static final int NEAR_SLOT_COUNT = Format.MAX_LIVE_LOG_CHUNKS;
+
+    /** The stride above those slots. It saves more probes than the read of one such interval adds. */
+    private static final int FAR_RESOLUTION = 3 * SEARCH_RESOLUTION;
+
     private static final int EXPONENTIAL_PROBES = 10;
     private static final int MAX_HINT_MARGIN = 8;
 
@@ -107,9 +113,11 @@ final class SlotScanner<T> {
         NavigableSet<Long> probed = new TreeSet<>();
         long origin = clampHint(hintOffset);
         long limit = startOffset + sequence.getMaxLength();
-        LongStream distantProbes = hintOffset == 0 || hintOffset < startOffset
-                ? Probes.chooseBetween(origin, limit + SEARCH_RESOLUTION, SEARCH_RESOLUTION)
-                : Probes.chooseSparse(origin, SEARCH_RESOLUTION, limit);
+        boolean hasHint = hintOffset != 0 && hintOffset >= startOffset;
+        LongStream distantProbes = hasHint
+                ? Probes.chooseSparse(origin, SEARCH_RESOLUTION, limit)
+                : chooseProbesWithoutHint(origin, limit);
+        int resolution = hasHint ? SEARCH_RESOLUTION : FAR_RESOLUTION;
         // The owner usually commits a few slots after its last report. More than this margin cost another round.
         int hintMargin = Math.min(probeDistance / 2, MAX_HINT_MARGIN);
         readSlots(
@@ -118,7 +126,7 @@ final class SlotScanner<T> {
                 probed);
 
         Long upperBound = probed.ceiling(getTailOffset());
-        while (upperBound == null || upperBound - getTailOffset() > SEARCH_RESOLUTION) {
+        while (upperBound == null || upperBound - getTailOffset() > resolution) {
             readSlots(
                     upperBound == null
                             ? Probes.chooseExponential(getTailOffset(), SEARCH_RESOLUTION, EXPONENTIAL_PROBES)
@@ -288,6 +296,13 @@ final class SlotScanner<T> {
             offset++;
         }
         return offset;
+    }
+
+    private static LongStream chooseProbesWithoutHint(long origin, long limit) {
+        long nearLimit = Math.min(limit, origin + NEAR_SLOT_COUNT);
+        return LongStream.concat(
+                Probes.chooseBetween(origin, nearLimit + SEARCH_RESOLUTION, SEARCH_RESOLUTION),
+                Probes.chooseBetween(nearLimit, limit + FAR_RESOLUTION, FAR_RESOLUTION));
     }
 
     private long clampHint(long hintOffset) {
