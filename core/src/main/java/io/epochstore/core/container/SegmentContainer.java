@@ -121,7 +121,10 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
 
     @Override
     public CompletableFuture<RangeRead> openRead(long segmentId, long offset, long maxLength) {
-        return submitQuery(queries -> queries.openRead(segmentId, offset, maxLength, scope, tenant));
+        ResumingRangeRead.Opener opener = (nextOffset, remainingLength) ->
+                submitQuery(queries -> queries.openRead(segmentId, nextOffset, remainingLength, scope, tenant));
+        return submitQuery(queries ->
+                new ResumingRangeRead(queries.openRead(segmentId, offset, maxLength, scope, tenant), offset, opener));
     }
 
     @Override
@@ -192,10 +195,10 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     @Override
     public CompletableFuture<Void> auditNow(long minimumEpoch, long token) {
         var effectiveToken = new AtomicLong(token);
-        return submitAcrossRenewals(background -> {
+        return submitAcrossRenewals(owner -> owner.startMaintenance(background -> {
             effectiveToken.compareAndSet(0, background.createAuditToken());
             background.auditNow(minimumEpoch, effectiveToken.get());
-        });
+        }));
     }
 
     @Override
@@ -217,26 +220,37 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
 
     private <T> CompletableFuture<T> submitQuery(Function<SegmentQueries, T> query) {
         var tag = new RequestTag(RequestClass.QUERY, tenant);
-        return submitRequest(owner -> owner.startQuery(queries -> tag.call(() -> query.apply(queries))));
+        return submitAcrossRenewals(owner -> owner.startQuery(queries -> tag.call(() -> query.apply(queries))));
     }
 
     private CompletableFuture<Void> submitMaintenance(Consumer<BackgroundWork> action) {
         return submitRequest(owner -> owner.startMaintenance(action));
     }
 
-    /** Like {@link #submitMaintenance}, but repeats {@code action} when this instance starts another epoch. */
-    private CompletableFuture<Void> submitAcrossRenewals(Consumer<BackgroundWork> action) {
-        var result = new CompletableFuture<Void>();
-        Futures.addCallback(submitMaintenance(action), result::complete, failure -> {
-            if (failure instanceof ContainerException refusal
-                    && refusal.getCode() == ErrorCode.NOT_OWNER
-                    && getStatus().state() == ContainerStatus.State.SERVING) {
-                Futures.addCallback(submitAcrossRenewals(action), result::complete, result::completeExceptionally);
+    /** Like {@link #submitRequest}, but calls {@code start} again if a renewal of the epoch interrupts the request. */
+    private <T> CompletableFuture<T> submitAcrossRenewals(Function<EpochOwner, CompletableFuture<T>> start) {
+        var result = new CompletableFuture<T>();
+        lifecycle.submitRequest(owner -> startAttempt(owner, start, result), result::completeExceptionally);
+        return result;
+    }
+
+    private <T> void startAttempt(
+            EpochOwner owner, Function<EpochOwner, CompletableFuture<T>> start, CompletableFuture<T> result) {
+        Futures.addCallback(start.apply(owner), result::complete, failure -> {
+            if (failure instanceof ContainerException refusal && refusal.getCode() == ErrorCode.NOT_OWNER) {
+                lifecycle.submitRequest(
+                        nextOwner -> {
+                            if (nextOwner.equals(owner)) {
+                                result.completeExceptionally(failure);
+                            } else {
+                                startAttempt(nextOwner, start, result);
+                            }
+                        },
+                        _ -> result.completeExceptionally(failure));
             } else {
                 result.completeExceptionally(failure);
             }
         });
-        return result;
     }
 
     private <T> CompletableFuture<T> submitRequest(Function<EpochOwner, CompletableFuture<T>> start) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
@@ -128,6 +129,47 @@ class LifecycleTest {
             assertThat(results.stream().map(cluster::await).toList())
                     .isEqualTo(LongStream.range(0, 300).boxed().toList());
             assertThat(container.getStatus().epoch()).isGreaterThan(2);
+        });
+    }
+
+    @Test
+    void takeoverWithoutHintProbesDistantJournalSlotsSparsely() {
+        runScenario(cluster -> {
+            cluster.openContainer("a").close();
+            List<String> keys = new ArrayList<>();
+            cluster.store.addObserver(request -> keys.add(request.key()));
+
+            cluster.openContainer("b");
+
+            assertThat(keys).filteredOn(key -> key.contains("/E1/journal/")).hasSizeBetween(1, 110);
+        });
+    }
+
+    @Test
+    void queriesAndRangeReadsContinueAcrossRenewals() {
+        ContainerConfig config = ContainerConfig.DEFAULT
+                .withJournalRecordsPerEpoch(16)
+                .withCheckpoint(new CheckpointSettings(1 << 20, 2, Duration.ofSeconds(1), 4, 2));
+        runScenario(config, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "one"));
+            cluster.await(container.compactNow());
+            cluster.append(container, writer.newAppend(2, "two"));
+            try (RangeRead read = cluster.await(container.openRead(writer.segmentId(), 1, Long.MAX_VALUE))) {
+                var firstBytes = cluster.await(read.readNext()).orElseThrow();
+                assertThat(firstBytes.readableBytes()).isEqualTo(2);
+                firstBytes.release();
+                List<CompletableFuture<?>> requests = new ArrayList<>();
+                for (int sequence = 3; container.getStatus().epoch() < 6; sequence++) {
+                    requests.add(cluster.startAppend(container, writer.newAppend(sequence, "x")));
+                    requests.add(container.getSegmentInfo("truck"));
+                    cluster.sleepMillis(10);
+                }
+
+                requests.forEach(cluster::await);
+                assertThat(cluster.readRemaining(read)).isEqualTo("two");
+            }
         });
     }
 
