@@ -2,7 +2,9 @@ package io.epochstore.simulator;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.Hashing;
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ChecksummedBuffer;
 import io.epochstore.objectstore.ConsumableBuffer;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
@@ -199,11 +201,11 @@ public final class SimulatedObjectStore {
         public CreateResult create(String key, ByteBuf content) {
             if (content instanceof ConsumableBuffer consumable) {
                 consumable.startUpload(key);
-                ByteBuf sent = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(content));
+                ByteBuf sent = Unpooled.wrappedBuffer(copyVerifiedBytes(key, content));
                 consumable.releaseSentBytes(content.writerIndex());
                 return create(key, sent);
             }
-            byte[] bytes = ByteBufUtil.getBytes(content);
+            byte[] bytes = copyVerifiedBytes(key, content);
             CreateResult result = call(Operation.CREATE, List.of(key), fault -> {
                 if (fault instanceof StoreFault.OverwriteObject) {
                     backingStore.getObjects().remove(key);
@@ -247,6 +249,16 @@ public final class SimulatedObjectStore {
         public OptionalLong estimateTimeMillis() {
             long lagMillis = TimeUnit.NANOSECONDS.toMillis(readClockOffsetNanos() - confirmedOffsetNanos);
             return OptionalLong.of(backingStore.estimateTimeMillis().orElseThrow() - lagMillis);
+        }
+
+        private byte[] copyVerifiedBytes(String key, ByteBuf content) {
+            byte[] bytes = ByteBufUtil.getBytes(content);
+            if (content instanceof ChecksummedBuffer checksummed
+                    && checksummed.getCrc32c()
+                            != Hashing.crc32c().hashBytes(bytes).asInt()) {
+                simulation.reportDefect(new AssertionError("content of " + key + " does not have its stated CRC32C"));
+            }
+            return bytes;
         }
 
         /** Returns the true time less the monotonic clock, which only a suspension changes. */
