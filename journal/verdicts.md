@@ -93,7 +93,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | **Gaps in the checks** | | |
 | `verify buckets` fails intermittently | Open | [One cause is fixed](bug-starting-node-exits.md). CI does not run it |
 | Repair simulation with six buckets fails outside CI | [Fixed](bug-repair-restores-deleted-segment.md) | CI runs its three failing seeds |
-| Long simulations were not repeated | Open | No run of 150,000 takeovers is recorded for stored format 4. About one seed in several thousand fails: a renewal restarts the final read-back, the event limit is reached, or a takeover exceeds 3 s by 10 ms |
+| Long simulations were not repeated | Open | In 497,000 takeovers of stored format 4, [eight of about 15,000 seeds failed](failing-simulation-seeds.md) |
 | Simulated client of large batches was changed | Open | A model's review found that the change hides the refusal above. It was not undone |
 | Refusals of a container that was damaged are excused | Open | A model's review accepted the case, but found that the excuse has no age limit |
 | Cluster simulation was narrowed | Fixed | The exemptions for broken links and failing log PUTs are removed. That of a controller without ZooKeeper [hid a bug](bug-failover-to-node-without-zookeeper.md), and now covers only entries that it cannot learn of |

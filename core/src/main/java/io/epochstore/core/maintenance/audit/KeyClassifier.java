@@ -51,6 +51,7 @@ public final class KeyClassifier {
             .maximumSize(MAX_CACHED_EPOCHS)
             .build();
     private volatile @Nullable Boolean hasDamagedExtents;
+    private volatile @Nullable Boolean hasQuarantinedKeys;
 
     public KeyClassifier(ContainerStore store, JournalState journal, MetadataView rows, Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -76,7 +77,7 @@ public final class KeyClassifier {
         if (journal.isMarked(key)) {
             return KeyStatus.MARKED;
         }
-        if (rows.isQuarantined(key)) {
+        if (isQuarantined(key)) {
             return KeyStatus.QUARANTINED;
         }
         return key instanceof LogKey copy && mayBeSealOfLostRecord(copy) ? KeyStatus.PERMANENT : KeyStatus.UNREFERENCED;
@@ -140,6 +141,16 @@ public final class KeyClassifier {
             hasDamagedExtents = anyDamaged;
         }
         return anyDamaged && rows.isReferenced(slot);
+    }
+
+    /** Each takeover can leave dozens of seals for the audit, and the quarantine is usually empty, so one scan replaces their lookups. */
+    private boolean isQuarantined(ChunkKey key) {
+        Boolean anyQuarantined = hasQuarantinedKeys;
+        if (anyQuarantined == null) {
+            anyQuarantined = rows.scanQuarantine().findFirst().isPresent();
+            hasQuarantinedKeys = anyQuarantined;
+        }
+        return anyQuarantined && rows.isQuarantined(key);
     }
 
     private static KeyStatus classifyReference(boolean referenced) {
