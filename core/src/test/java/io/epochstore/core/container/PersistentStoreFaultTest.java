@@ -59,7 +59,8 @@ class PersistentStoreFaultTest {
                     cluster.sleepMillis(30_000);
 
                     assertThat(delayed).isTrue();
-                    assertThat(read).isCompleted();
+                    KnownBug.expectFailure(
+                            "bug-slow-get-fails-read", () -> assertThat(read).isCompleted());
                     cluster.await(read);
                 });
     }

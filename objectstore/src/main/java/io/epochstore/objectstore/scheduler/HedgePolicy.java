@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Decides when a slow request gets another copy. Not thread-safe.
  *
  * <p>The delay is a multiple of the median latency of similar requests, so a store that is slow for all of them gets no
- * copies. Copies are paid from budgets that only answers fill, and appends and takeovers have one of their own. So do large reads.
+ * copies. Copies are paid from budgets that only answers fill, and appends and takeovers have one of their own.
  */
 final class HedgePolicy {
     /** A fixed delay that disables hedging. */
@@ -37,7 +37,6 @@ final class HedgePolicy {
 
     private final Budget urgent = new Budget(4, Duration.ofMillis(75), Long.MAX_VALUE, 0.35, 8 << 20);
     private final Budget ordinary = new Budget(2, Duration.ofMillis(500), 2 << 20, 0.05, 4 << 20);
-    private final Budget largeReads = new Budget(2, Duration.ofSeconds(2), Long.MAX_VALUE, 0.05, 8 << 20);
     private final MovingMedian[] latencies = new MovingMedian[2 * SIZE_CLASS_COUNT];
     private final @Nullable Duration fixedDelay;
     private final BooleanSupplier locksKeys;
@@ -120,10 +119,7 @@ final class HedgePolicy {
 
     private Budget getBudget(Request<?> request) {
         RequestClass requestClass = request.tag.requestClass();
-        if (requestClass == RequestClass.APPEND || requestClass == RequestClass.TAKEOVER) {
-            return urgent;
-        }
-        return request instanceof Request.Read && request.sizeBytes > ordinary.maxSizeBytes ? largeReads : ordinary;
+        return requestClass == RequestClass.APPEND || requestClass == RequestClass.TAKEOVER ? urgent : ordinary;
     }
 
     private MovingMedian getLatency(Request<?> request) {
