@@ -94,7 +94,8 @@ final class LostObjects {
 
     /** Returns the keys of the copied journal records. */
     private Set<JournalKey> copyBlockingObjects(InMemoryObjectStore target) {
-        tailsByContainer.values().forEach(tail -> target.getObjects().putAll(tail.objects()));
+        // A delayed PUT can re-create a lost epoch record, whose journal slot 1 is then sealed. That seal must stay.
+        tailsByContainer.values().forEach(tail -> tail.objects().forEach(target.getObjects()::putIfAbsent));
         Set<JournalKey> copiedKeys = new HashSet<>();
         records.forEach((key, content) -> {
             if (isProvenByNextSlot(key) && !openStore(target, key).isSuperseded(key.epoch())) {
