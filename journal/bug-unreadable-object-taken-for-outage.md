@@ -1,7 +1,16 @@
-# An object that the store cannot read is taken for an outage (open)
+# An object that the store cannot read is taken for an outage (fixed for an owner's pack, segment and table chunks, otherwise open)
 
 - **Found by** independent model testers of the core and of the operator's tools.
-- **Symptom.** MinIO answers 503, or cuts the body, for an object that has failed its own checksum. Requests that need the object wait without end, no status names it, and `fsck`, `repair` and `export` fail.
-- **Cause.** Each of those failures is transient by its status, and nothing compares one key with the rest of its bucket.
-- **Tried.** No fix yet. MinIO's error code is the same when its drive is offline, so it alone cannot make the failure permanent.
-- **Test.** `PersistentStoreFaultTest.objectWhoseGetsAlwaysFailIsReportedAsDamaged`, an expected failure.
+- **Symptom.** MinIO answers 503, or cuts the body, for an object that has failed its own checksum. Requests that needed the object waited without end, no status named it, and `fsck`, `repair` and `export` fail.
+- **Cause.** Each of those failures is transient by its status, and nothing compared one key with the rest of its bucket.
+- **Fix.** `OwnerObjectStore` reads a chunk in 3 rounds of 10 attempts. Between them it reads the bucket's cluster record, which blocks throughout an outage.
+  After two such reads the status names the chunk, and the request fails with a retryable error. The failure counts as a refusal, so nothing is given up
+  or deleted. Compaction's asynchronous GET, which held the node's compaction memory without end, falls back to that read after 30 attempts.
+- **Failed attempt.** On a real MinIO with 8 bytes of a part file zeroed, the first version's status was empty again at once: `DamageMonitor` read only
+  the last byte, which MinIO served. It now repeats the range that failed.
+- **Rejected.** MinIO's error code is the same when its drive is offline. A permanent error would be wrong under heavy throttling, which can
+  also fail 60 attempts. A timeout cannot tell a failing GET from a queued one.
+- **Cost.** Each request for such a chunk takes about 20 s to fail. Each of up to 4 such chunks adds about 10 s and 32 GETs to a pass of `DamageMonitor`.
+- **Still open.** Epoch records, journal records and log chunks are retried without limit, since they decide fencing and commits. The tools are unchanged.
+- **Tests.** In `PersistentStoreFaultTest`: `objectWhoseGetsAlwaysFailIsReportedAsDamaged`, `compactionKeepsAPackWhoseGetsAlwaysFail`,
+  `objectStaysReportedWhileOnlyGetsOfItsStartFail`, `outageOfAllGetsIsNotReportedAsDamage`, and the expected failure `journalRecordWhoseGetsAlwaysFailIsReportedAsDamaged`.

@@ -13,6 +13,7 @@ import io.epochstore.core.api.Termination;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.state.epoch.AbsenceVerifier;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.MemoryAccount;
 import io.epochstore.core.write.command.Command;
@@ -373,6 +374,7 @@ final class ContainerLifecycle {
                 node.environment().scheduler(),
                 scope.getStore(),
                 scope.getDamage(),
+                new AbsenceVerifier(scope.getStore().buckets(), scope.getEnvironment()),
                 claim.journal(),
                 executor,
                 node.allocator(),

@@ -104,7 +104,12 @@ final class DamageMonitor {
                 .ifPresent(extent -> {
                     // A longer range failed as a whole, and a shortened object lacks at least its last byte.
                     long lastOffset = Math.min(range.endOffset(), extent.getEndOffset()) - 1;
-                    long offset = extent.isInLog() ? range.startOffset() : lastOffset;
+                    // A store that cuts a response may still serve the last byte.
+                    boolean readsWholeRange = extent.isInLog()
+                            || damage.findFailure(extent.chunk())
+                                    .filter(CorruptObjectException::isRetryable)
+                                    .isPresent();
+                    long offset = readsWholeRange ? range.startOffset() : lastOffset;
                     extents.readRange(extent, offset, (int) (lastOffset + 1 - offset))
                             .release();
                 });

@@ -42,7 +42,8 @@ final class EpochScope {
         damage = new DamageRegistry(containerId, environment.clock());
         var objects = new BucketRouter(node.buckets(), sessions::getSession, tasks);
         store = new ContainerStore(
-                new OwnerObjectStore(objects),
+                new OwnerObjectStore(
+                        objects, key -> sessions.getSession(node.buckets().locate(key))),
                 node.buckets(),
                 node.clusterId(),
                 containerId,

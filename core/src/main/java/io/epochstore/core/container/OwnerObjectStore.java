@@ -1,24 +1,41 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Reports a refused GET as a failure of that one object, so that an owner contains it like any other damage. A takeover
  * does not use this store: a refusal may be particular to its node, and another node may succeed.
+ *
+ * <p>The same applies to a chunk whose GETs keep failing while its bucket answers, as MinIO's do for a corrupt object.
  */
 final class OwnerObjectStore extends ForwardingObjectStore {
-    OwnerObjectStore(ObjectStore delegate) {
+    /** With their backoff, these attempts take about 3 s. */
+    private static final long ATTEMPTS_PER_ROUND = 10;
+
+    private static final int ROUND_COUNT = 3;
+
+    private final Function<String, StoreSession> sessionForKey;
+
+    OwnerObjectStore(ObjectStore delegate, Function<String, StoreSession> sessionForKey) {
         super(delegate);
+        this.sessionForKey = sessionForKey;
     }
 
     @Override
@@ -29,15 +46,43 @@ final class OwnerObjectStore extends ForwardingObjectStore {
     /** Not translated, so that the caller can cancel the request. */
     @Override
     public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
-        return delegate.readAsync(key, range, scheduler);
+        return hasAttemptLimit(key)
+                ? sessionForKey.apply(key).startRead(key, range, ROUND_COUNT * ATTEMPTS_PER_ROUND)
+                : delegate.readAsync(key, range, scheduler);
     }
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
         try {
-            return delegate.read(key, range);
+            return hasAttemptLimit(key) ? readChunk(key, range) : delegate.read(key, range);
         } catch (ObjectStoreException refusal) {
             throw CorruptObjectException.forRefusedRead(key, refusal);
         }
+    }
+
+    private Optional<ObjectContent> readChunk(String key, ByteRange range) {
+        StoreSession session = sessionForKey.apply(key);
+        for (int round = 1; ; round++) {
+            try {
+                return session.read(key, range, ATTEMPTS_PER_ROUND);
+            } catch (ObjectStoreException failure) {
+                if (!failure.isRetryable()) {
+                    throw failure;
+                }
+                if (round == ROUND_COUNT) {
+                    throw CorruptObjectException.forFailedReads(key, failure);
+                }
+            }
+            // Blocks throughout an outage of the bucket, which therefore fails only one round.
+            var _ = session.exists(ClusterRecord.KEY);
+        }
+    }
+
+    /** Excludes the records and slots that decide fencing and commits. */
+    private static boolean hasAttemptLimit(String key) {
+        return ChunkKey.parse(key)
+                .filter(chunk ->
+                        chunk instanceof SegmentChunkKey || chunk instanceof PackKey || chunk instanceof TableKey)
+                .isPresent();
     }
 }

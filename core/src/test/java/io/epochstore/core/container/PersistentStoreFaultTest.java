@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ForwardingObjectStore;
+import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Futures;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -25,6 +32,7 @@ class PersistentStoreFaultTest {
                 cluster -> {
                     Container container = cluster.openContainer("a");
                     Writer writer = storeSegmentChunk(cluster, container, "x");
+                    String key = cluster.findKeys("/segment/").getFirst();
                     cluster.injectFault(PersistentStoreFaultTest::isSegmentChunkRead, TestCluster.TRANSIENT_FAILURE);
 
                     CompletableFuture<String> read = startRead(cluster, container, writer);
@@ -33,12 +41,92 @@ class PersistentStoreFaultTest {
                         cluster.sleepMillis(30_000);
                     }
 
-                    KnownBug.expectFailure(
-                            "bug-unreadable-object-taken-for-outage",
-                            () -> assertThat(container.getStatus().damage().objects())
-                                    .isNotEmpty());
+                    assertThat(container.getStatus().damage().objects())
+                            .extracting(Damage.DamagedObject::key)
+                            .containsExactly(key);
+                    assertThat(read).isDone();
+                    cluster.assertFailure(ErrorCode.UNAVAILABLE, read);
+
                     cluster.clearFaults();
-                    cluster.await(read);
+                    assertThat(cluster.readAll(container, writer)).isEqualTo("x" + "y".repeat(10));
+                    cluster.sleepMillis(10_000);
+                    assertThat(container.getStatus().damage().objects()).isEmpty();
+                });
+    }
+
+    @Test
+    void objectStaysReportedWhileOnlyGetsOfItsStartFail() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    cluster.decorateBucket(bucket -> new ForwardingObjectStore(bucket) {
+                        @Override
+                        public Optional<ObjectContent> read(String key, ByteRange range) {
+                            if (key.contains("/segment/") && range.getStartOffset(Long.MAX_VALUE) < 1000) {
+                                throw new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, "short response");
+                            }
+                            return super.read(key, range);
+                        }
+                    });
+                    Container container = cluster.openContainer("a");
+                    Writer writer = storeSegmentChunk(cluster, container, "x".repeat(1 << 20));
+
+                    cluster.assertFailure(ErrorCode.UNAVAILABLE, startRead(cluster, container, writer));
+                    cluster.sleepMillis(60_000);
+
+                    assertThat(container.getStatus().damage().objects()).hasSize(1);
+                });
+    }
+
+    @Test
+    void outageOfAllGetsIsNotReportedAsDamage() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 2,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = storeSegmentChunk(cluster, container, "x");
+                    cluster.injectFault(
+                            request -> request.operation() == StoreRequest.Operation.READ,
+                            TestCluster.TRANSIENT_FAILURE);
+
+                    CompletableFuture<String> read = startRead(cluster, container, writer);
+                    cluster.sleepMillis(300_000);
+
+                    assertThat(container.getStatus().damage().objects()).isEmpty();
+                    cluster.clearFaults();
+                    assertThat(cluster.await(read)).isEqualTo("x");
+                });
+    }
+
+    @Test
+    void compactionKeepsAPackWhoseGetsAlwaysFail() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 2,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    cluster.append(container, writer.newAppend(1, "x"));
+                    cluster.await(container.checkpointNow());
+                    String key = cluster.findKeys("/pack/").getFirst();
+                    cluster.injectFault(
+                            request -> request.operation() == StoreRequest.Operation.READ
+                                    && request.key().equals(key),
+                            TestCluster.TRANSIENT_FAILURE);
+
+                    var compaction = container.compactNow();
+                    cluster.sleepMillis(600_000);
+
+                    assertThat(compaction).isDone();
+                    assertThat(container.getStatus().damage().objects())
+                            .extracting(Damage.DamagedObject::key)
+                            .containsExactly(key);
+                    cluster.await(container.collectNow());
+                    cluster.clearFaults();
+                    assertThat(cluster.readAll(container, writer)).isEqualTo("x");
+                    assertThat(cluster.runFsck().problems()).isEmpty();
                 });
     }
 
@@ -106,9 +194,103 @@ class PersistentStoreFaultTest {
                             && Futures.unwrap(failure) instanceof ContainerException error
                             && error.getCode() == ErrorCode.DATA_CORRUPTED));
                     assertThat(cluster.readAll(container, writer)).isEqualTo("x");
+                    assertThat(isCorrupted).isFalse();
+                });
+    }
+
+    @Test
+    void absenceIsRetryableUntilAListingConfirmsIt() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 2,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = storeSegmentChunk(cluster, container, "x");
+                    cluster.findKeys("/segment/").forEach(cluster.getObjects()::remove);
+                    var release = new CompletableFuture<Void>();
+                    cluster.injectFault(
+                            request -> request.operation() == StoreRequest.Operation.LIST,
+                            new StoreFault.Hold(release));
+
+                    cluster.assertFailure(ErrorCode.UNAVAILABLE, startRead(cluster, container, writer));
+                    cluster.assertFailure(ErrorCode.UNAVAILABLE, startRead(cluster, container, writer));
+                    assertThat(container.getStatus().damage().objects()).hasSize(1);
+                    release.complete(null);
+
+                    cluster.assertFailure(ErrorCode.DATA_CORRUPTED, startRead(cluster, container, writer));
+                    assertThat(cluster.store.getRequestCount(StoreRequest.Operation.LIST))
+                            .isOne();
+                });
+    }
+
+    @Test
+    void objectThatIsLostAfterWrongAbsencesIsReportedAsCorrupted() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 2,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = storeSegmentChunk(cluster, container, "x");
+                    cluster.injectFault(PersistentStoreFaultTest::isSegmentChunkRead, new StoreFault.ReportAbsent());
+                    cluster.assertFailure(ErrorCode.UNAVAILABLE, startRead(cluster, container, writer));
+
+                    cluster.findKeys("/segment/").forEach(cluster.getObjects()::remove);
+                    cluster.sleepMillis(11_000);
+
+                    cluster.assertFailure(ErrorCode.DATA_CORRUPTED, startRead(cluster, container, writer));
+                });
+    }
+
+    @Test
+    void queryOutlastsWrongAbsencesDuringATakeover() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container first = cluster.openContainer("a");
+                    Writer writer = storeSegmentChunk(cluster, first, "x");
+                    String key =
+                            "c3/E1/journal/O" + (cluster.await(first.handOff()).journalOffset() - 1);
+                    cluster.injectFault(
+                            request -> request.operation() == StoreRequest.Operation.READ
+                                    && request.key().equals(key),
+                            new StoreFault.ReportAbsent());
+                    Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+                    var takeover = second.open(TakeoverHint.NONE);
+                    cluster.sleepMillis(30_000);
+
+                    var query = second.getSegmentInfo(writer.segmentId());
                     KnownBug.expectFailure(
-                            "bug-wrong-404s-fail-reads",
-                            () -> assertThat(isCorrupted).isFalse());
+                            "bug-wrong-404s-fail-reads", () -> cluster.assertFailure(ErrorCode.UNAVAILABLE, query));
+                    cluster.clearFaults();
+                    cluster.await(takeover);
+                });
+    }
+
+    @Test
+    void journalRecordWhoseGetsAlwaysFailIsReportedAsDamaged() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container first = cluster.openContainer("a");
+                    var _ = storeSegmentChunk(cluster, first, "x");
+                    String key =
+                            "c3/E1/journal/O" + (cluster.await(first.handOff()).journalOffset() - 1);
+                    cluster.injectFault(
+                            request -> request.operation() == StoreRequest.Operation.READ
+                                    && request.key().equals(key),
+                            TestCluster.TRANSIENT_FAILURE);
+                    Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+                    var takeover = second.open(TakeoverHint.NONE);
+                    cluster.sleepMillis(300_000);
+
+                    KnownBug.expectFailure(
+                            "bug-unreadable-object-taken-for-outage",
+                            () -> assertThat(second.getStatus().damage().objects())
+                                    .isNotEmpty());
+                    cluster.clearFaults();
+                    cluster.await(takeover);
                 });
     }
 

@@ -64,6 +64,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** A simulated store and nodes for one container, with blocking helpers. Fails a scenario that leaks memory. */
 final class TestCluster {
@@ -137,6 +138,11 @@ final class TestCluster {
         var buckets = new SimulatedBuckets(simulation, environment, formatBucketCount, logBucketCount);
         openDirectory = buckets::openDirectory;
         return buckets;
+    }
+
+    /** Makes nodes that start later access the only bucket through {@code decorator}. */
+    void decorateBucket(UnaryOperator<ObjectStore> decorator) {
+        openDirectory = (objects, _) -> BucketDirectory.ofSingleBucket(decorator.apply(objects));
     }
 
     /** Writes a first epoch whose tables hold {@code segment} and {@code extents}, but none of their chunks. */

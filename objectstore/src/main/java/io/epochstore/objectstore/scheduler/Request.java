@@ -82,6 +82,10 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
         return this instanceof Create && isForAppend();
     }
 
+    long getMaxAttempts() {
+        return session.retries.maxAttempts();
+    }
+
     /** Returns the number of requests as which the store counts one attempt. */
     int getCost() {
         return 1;
@@ -144,8 +148,9 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
     static final class Read extends Request<Optional<ObjectContent>> {
         private final String key;
         private final ByteRange range;
+        private final long maxAttempts;
 
-        Read(StoreSession session, String key, ByteRange range) {
+        Read(StoreSession session, String key, ByteRange range, long maxAttempts) {
             // Bulk data is read by range. A whole object is normally a small record.
             super(
                     session,
@@ -155,6 +160,12 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
                             : range.getEndOffset(Long.MAX_VALUE) - range.getStartOffset(Long.MAX_VALUE));
             this.key = key;
             this.range = range;
+            this.maxAttempts = maxAttempts;
+        }
+
+        @Override
+        long getMaxAttempts() {
+            return maxAttempts;
         }
 
         @Override

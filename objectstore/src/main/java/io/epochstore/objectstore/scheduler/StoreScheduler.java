@@ -240,7 +240,7 @@ public final class StoreScheduler {
         request.transientFailureCount += kind == Kind.TRANSIENT ? 1 : 0;
         boolean retryable = kind != Kind.REJECTED
                 && !(request instanceof Request.Delete)
-                && request.failureCount < request.session.retries.maxAttempts();
+                && request.failureCount < request.getMaxAttempts();
         if (retryable && !request.session.closed) {
             long delayNanos = retries.recordFailure(request, failure, nowNanos);
             if (delayNanos == 0) {

@@ -87,13 +87,23 @@ public final class StoreSession extends ForwardingObjectStore {
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        return awaitResult(new Request.Read(this, key, range));
+        return read(key, range, retries.maxAttempts());
+    }
+
+    /** Like {@link #read(String, ByteRange)}, but throws the last failure once {@code maxAttempts} have failed. */
+    public Optional<ObjectContent> read(String key, ByteRange range, long maxAttempts) {
+        return awaitResult(new Request.Read(this, key, range, maxAttempts));
     }
 
     @Override
     public CompletableFuture<Optional<ObjectContent>> readAsync(
             String key, ByteRange range, Scheduler callerScheduler) {
-        return scheduler.submitRequest(new Request.Read(this, key, range));
+        return startRead(key, range, retries.maxAttempts());
+    }
+
+    /** Like {@link #read(String, ByteRange, long)}, but does not block. */
+    public CompletableFuture<Optional<ObjectContent>> startRead(String key, ByteRange range, long maxAttempts) {
+        return scheduler.submitRequest(new Request.Read(this, key, range, maxAttempts));
     }
 
     /** Reports every failure by key. See {@link SplitDeletion}. */

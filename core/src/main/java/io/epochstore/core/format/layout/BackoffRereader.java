@@ -34,9 +34,12 @@ public record BackoffRereader(
                 if (failure.isConfirmed()) {
                     throw failure;
                 }
-                Duration timeout = failure.isMissing() || failure.isRefused()
-                        ? missingTimeout
-                        : missingTimeout.dividedBy(CORRUPT_TIMEOUT_DIVISOR);
+                Duration timeout = switch (failure.getCondition()) {
+                    case MISSING, POSSIBLY_MISSING, UNREADABLE -> missingTimeout;
+                    case CORRUPT, RESERVED -> missingTimeout.dividedBy(CORRUPT_TIMEOUT_DIVISOR);
+                    // The retries within one attempt have already outlasted MISSING_TIMEOUT.
+                    case UNAVAILABLE -> missingTimeout.minus(MISSING_TIMEOUT);
+                };
                 Delays delays = delaysByTimeout.putIfAbsent(new ObjectTimeout(failure.getKey(), timeout), new Delays());
                 if (delays != null && (isKnownDamaged.test(failure.getKey()) || !delays.sleepWithin(timeout))) {
                     onConfirmed.accept(failure);

@@ -1,7 +1,6 @@
 package io.epochstore.core.format.layout;
 
 import io.epochstore.objectstore.ObjectStoreException;
-import java.util.Locale;
 
 /** A stored object is damaged or unreadable, or is absent although committed state references it. */
 public sealed class CorruptObjectException extends RuntimeException
@@ -14,10 +13,19 @@ public sealed class CorruptObjectException extends RuntimeException
     private volatile boolean confirmed;
 
     enum Condition {
-        CORRUPT,
-        MISSING,
-        UNREADABLE,
-        RESERVED
+        CORRUPT("corrupt"),
+        MISSING("missing"),
+        /** GETs find nothing, but no listing confirms that. */
+        POSSIBLY_MISSING("missing"),
+        UNREADABLE("unreadable"),
+        UNAVAILABLE("unavailable"),
+        RESERVED("reserved");
+
+        private final String label;
+
+        Condition(String label) {
+            this.label = label;
+        }
     }
 
     public CorruptObjectException(String key, String detail) {
@@ -29,7 +37,7 @@ public sealed class CorruptObjectException extends RuntimeException
     }
 
     CorruptObjectException(String key, String detail, Condition condition) {
-        super("object " + key + " is " + condition.name().toLowerCase(Locale.ROOT) + ": " + detail);
+        super("object " + key + " is " + condition.label + ": " + detail);
         this.key = key;
         this.detail = detail;
         this.condition = condition;
@@ -50,9 +58,22 @@ public sealed class CorruptObjectException extends RuntimeException
         return new CorruptObjectException(key, String.valueOf(refusal.getMessage()), Condition.UNREADABLE);
     }
 
+    /** Returns the exception for an object whose GETs keep failing with retryable errors, the last with {@code failure}. */
+    public static CorruptObjectException forFailedReads(String key, ObjectStoreException failure) {
+        return new CorruptObjectException(
+                key, "its GETs fail while its bucket answers others: " + failure.getMessage(), Condition.UNAVAILABLE);
+    }
+
     /** Returns the exception for an intact epoch record with which a repair postpones takeovers. */
     public static CorruptObjectException forReservation(ChunkKey key, String detail) {
         return new CorruptObjectException(key.format(), detail, Condition.RESERVED);
+    }
+
+    /** Returns this absence, which has outlasted its rereads, as a retryable one. {@code reason} says why the object may exist. */
+    public CorruptObjectException toRetryableAbsence(String reason) {
+        var failure = new CorruptObjectException(key, detail + "; " + reason, Condition.POSSIBLY_MISSING);
+        failure.markConfirmed();
+        return failure;
     }
 
     public String getKey() {
@@ -65,16 +86,19 @@ public sealed class CorruptObjectException extends RuntimeException
     }
 
     public boolean isMissing() {
-        return condition == Condition.MISSING;
+        return condition == Condition.MISSING || condition == Condition.POSSIBLY_MISSING;
     }
 
-    /** Returns whether the store refused the read, so that the object itself may be intact. */
+    /** Returns whether the store refused or failed the read, so that the object itself may be intact. */
     public boolean isRefused() {
-        return condition == Condition.UNREADABLE;
+        return condition == Condition.UNREADABLE || condition == Condition.UNAVAILABLE;
     }
 
-    public boolean isReserved() {
-        return condition == Condition.RESERVED;
+    /** Returns whether the failure is no evidence of damage, so that clients repeat their requests. */
+    public boolean isRetryable() {
+        return condition == Condition.RESERVED
+                || condition == Condition.POSSIBLY_MISSING
+                || condition == Condition.UNAVAILABLE;
     }
 
     Condition getCondition() {

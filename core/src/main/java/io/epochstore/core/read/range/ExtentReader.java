@@ -51,6 +51,10 @@ public final class ExtentReader {
                     ? readLog(key, segmentId, offset, length)
                     : chunkReader.readRange(extent.getLocation(), offset, length);
         } catch (CorruptObjectException failure) {
+            if (failure.isRetryable()) {
+                // The store may fail only the GETs that include one part of the object.
+                throw new UnreadableRangeException(failure, segmentId, offset, offset + length);
+            }
             throw extent.isInLog()
                     ? new UnreadableRangeException(failure, segmentId, extent.startOffset(), extent.getEndOffset())
                     : UnreadableRangeException.withDefaultRange(

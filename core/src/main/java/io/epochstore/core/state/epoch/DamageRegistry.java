@@ -61,7 +61,7 @@ public final class DamageRegistry {
     /** Returns the error for a query that failed with {@code failure}. */
     public static ContainerException toQueryError(CorruptObjectException failure) {
         return new ContainerException(
-                failure.isReserved()
+                failure.isRetryable()
                         ? ErrorCode.UNAVAILABLE
                         : failure.isRefused() ? ErrorCode.INTERNAL : ErrorCode.DATA_CORRUPTED,
                 String.valueOf(failure.getMessage()));
@@ -69,7 +69,7 @@ public final class DamageRegistry {
 
     /** Returns the error for a mutation that needs an object which has been damaged for {@code duration}. */
     public static ContainerException toMutationError(CorruptObjectException failure, Duration duration) {
-        boolean retryable = failure.isRefused() || failure.isReserved() || duration.compareTo(RETRYABLE_DURATION) < 0;
+        boolean retryable = failure.isRefused() || failure.isRetryable() || duration.compareTo(RETRYABLE_DURATION) < 0;
         return new ContainerException(
                 retryable ? ErrorCode.UNAVAILABLE : ErrorCode.DATA_CORRUPTED, String.valueOf(failure.getMessage()));
     }

@@ -36,6 +36,7 @@ public record EpochContext(
         Scheduler uncancellableScheduler,
         ContainerStore store,
         DamageRegistry damage,
+        AbsenceVerifier absences,
         JournalWriter journal,
         SerialExecutor executor,
         ByteBufAllocator allocator,
@@ -96,9 +97,24 @@ public record EpochContext(
         return rereadOnFailure(() -> query.apply(latestVersion.get()));
     }
 
-    /** See {@link ContainerStore#rereadAsOwner}. A failure is recorded in {@link #damage}. */
+    /** See {@link ContainerStore#rereadAsOwner}. A failure is recorded in {@link #damage}. An absence is retryable until {@link #absences} confirms it. */
     public <T> T rereadOnFailure(Supplier<T> read) {
-        return store.rereadAsOwner(epoch(), read);
+        try {
+            return store.rereadAsOwner(epoch(), read);
+        } catch (CorruptObjectException failure) {
+            if (!failure.isMissing() || failure.isRetryable() || isCheckpointedLog(failure.getKey())) {
+                throw failure;
+            }
+            throw absences.findRetryReason(failure.getKey())
+                    .map(failure::toRetryableAbsence)
+                    .orElse(failure);
+        }
+    }
+
+    /** Only a damaged extent references such a chunk. It is missing once a majority of its copies is, even if {@code key} exists. */
+    private boolean isCheckpointedLog(String key) {
+        return ChunkKey.parse(key).orElse(null) instanceof LogKey chunk
+                && !journal.getState().isLiveLog(chunk);
     }
 
     /**
