@@ -62,7 +62,8 @@ class TakeoverCostTest {
     void costIsBoundedWithOneHundredThousandSegments() {
         Costs costs = measureTakeovers(100_000, 100_000, 0);
 
-        assertAtMost(costs.failover(), 9, 200);
+        // Two of these round trips create the fences, which must precede the seals.
+        assertAtMost(costs.failover(), 11, 200);
         assertAtMost(costs.handoff(), 11, 120);
     }
 
