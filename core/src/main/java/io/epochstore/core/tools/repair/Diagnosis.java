@@ -59,7 +59,7 @@ final class Diagnosis {
                     .ifPresentOrElse(key -> damage.put(key, problem), () -> inconsistentRows = true);
         }
         boolean reported = options.reportedKeys().stream().anyMatch(key -> key.containerId() == store.containerId());
-        firstFreeKeys = reported || !damage.isEmpty() ? findFirstFreeKeys() : Set.of();
+        firstFreeKeys = reported || !damage.isEmpty() ? findFirstFreeKeys(options.reportedKeys()) : Set.of();
         findLostEnds(options.reportedKeys());
         boolean unchanged = isUnchanged.test(firstFreeKeys);
         options.reportedKeys().stream()
@@ -166,7 +166,7 @@ final class Diagnosis {
                         .isPresent();
     }
 
-    private Set<ChunkKey> findFirstFreeKeys() {
+    private Set<ChunkKey> findFirstFreeKeys(List<ChunkKey> reportedKeys) {
         try {
             ContainerInspector.Version version =
                     new ContainerInspector(store, context.getEnvironment(), new BlockCache(0)).getVersion();
@@ -175,7 +175,18 @@ final class Diagnosis {
                     ? Set.of(nextRecord)
                     : Set.of(nextRecord, version.getJournalEnd(), version.getLogEnd());
         } catch (CorruptObjectException unrecoverable) {
-            return Set.of();
+            // Without its last records, a journal lists chunks that their owner has collected.
+            return reportedKeys.stream()
+                    .filter(key -> !damage.containsKey(key) && isFreeJournalSlot(key))
+                    .collect(Collectors.toSet());
         }
+    }
+
+    /** Returns whether {@code key} follows the last stored slot of the latest journal. */
+    private boolean isFreeJournalSlot(ChunkKey key) {
+        return key instanceof JournalKey slot
+                && slot.containerId() == store.containerId()
+                && !store.isSuperseded(slot.epoch())
+                && SurvivingSlots.listJournal(context, slot.epoch()).isListedEnd(slot);
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.InheritedChunks;
 import io.epochstore.core.format.journal.JournalEdit;
+import io.epochstore.core.format.journal.JournalProgress;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.LogRange;
@@ -14,6 +15,7 @@ import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.ProgressKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
@@ -42,6 +44,7 @@ final class JournalSalvage {
     private final long epoch;
     private final SurvivingSlots<JournalRecord> slots;
     private final long endOffset;
+    private final boolean tailLost;
 
     /** Chunks that a surviving edit shows to be marked, although the record that added or marked them may be lost. */
     private final List<GarbageRange> removedRanges = new ArrayList<>();
@@ -66,8 +69,11 @@ final class JournalSalvage {
         this.context = context;
         this.epoch = epoch;
 
+        // The markers are listed first, since the owner may still write.
+        long markerOffset = findMarkerOffset();
         slots = SurvivingSlots.listJournal(context, epoch);
         readLastSlots();
+        slots.reportCommittedSlots(markerOffset);
         boolean unconfirmed = !slots.hasWrittenSlot() && readFirstVersion().isEmpty();
         Optional<JournalState> previousVersion = unconfirmed ? fencePreviousEpoch() : Optional.empty();
         endOffset = sealJournal();
@@ -79,6 +85,11 @@ final class JournalSalvage {
                 .or(this::readFirstVersion)
                 .orElseGet(() -> reconstructFirstVersion(previousVersion));
         LongStream.range(state.offset() + 1, endOffset).forEach(this::replaySlot);
+        // As in a takeover, the record before a marker is not required.
+        tailLost = endOffset == markerOffset && !slots.isWritten(endOffset - 1) && !slots.isWritten(endOffset - 2);
+        if (tailLost) {
+            publications.addLostTail();
+        }
         if (isCollected()) {
             // Any number of records are lost, and so may be chunks that they have published.
             firstUnrecordedEpoch = Math.min(firstUnrecordedEpoch, epoch);
@@ -123,6 +134,11 @@ final class JournalSalvage {
     /** Returns a slot below which the log of the epoch is known to be checkpointed, even if by a lost record. */
     long getCheckpointedLogEnd() {
         return Math.max(state.logStart(), collectedLogEnd);
+    }
+
+    /** Returns whether a progress marker proves the loss of the last records, whose number is unknown. */
+    boolean isTailLost() {
+        return tailLost;
     }
 
     /** Returns a lost record that the replay needed. */
@@ -198,6 +214,18 @@ final class JournalSalvage {
                                 .map(delta -> first.applyEdits(delta.edits(), delta.timeMillis())))
                         .flatMap(last -> CollectedJournal.findProof(context.getStore(), last))
                         .isPresent();
+    }
+
+    /** Returns the offset below which the progress markers prove every slot to be committed, or 0. Blocks. */
+    private long findMarkerOffset() {
+        int bucket = PlacementSalvage.findPlacement(context, epoch).journalBucket();
+        var maxIndex = new AtomicLong();
+        context.listSiblingKeys(new ProgressKey(context.getContainerId(), epoch, 0, bucket), (key, _) -> {
+            if (key instanceof ProgressKey marker) {
+                maxIndex.accumulateAndGet(marker.offset(), Math::max);
+            }
+        });
+        return maxIndex.get() * JournalProgress.INTERVAL;
     }
 
     private void readLastSlots() {
@@ -317,7 +345,8 @@ final class JournalSalvage {
         if (offset > JournalState.FIRST_SLOT) {
             publications.addLostRecord(state, () -> findReservedKey(offset));
         }
-        if (!lostKeys.isEmpty()) {
+        // Any number of lost records may follow the last known one.
+        if (!lostKeys.isEmpty() || offset == endOffset - 1) {
             firstUnrecordedEpoch = Math.min(firstUnrecordedEpoch, epoch);
         }
         lostKeys.add(slots.getKey(offset));

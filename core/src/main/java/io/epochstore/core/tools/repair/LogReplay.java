@@ -64,6 +64,10 @@ final class LogReplay {
                 }
             }
         }
+        if (journal.isTailLost() && replayedHeaders.isEmpty() && !log.getSlots().isSealedByOwner()) {
+            // No object shows where the last checkpoint ended, so a collected log cannot be told from a lost one.
+            addLostChunk(log.getSlots().getKey(replayedEnd));
+        }
         context.getLostEnds().forEach(this::addLostChunk);
         addSuspectIntervals();
     }

@@ -66,6 +66,7 @@ final class LogSalvage {
                 && !slots.isSealedByOwner()) {
             slots.reportLostTail(state.logStart());
         }
+        slots.reportCommittedSlots(state.committedLogOffset());
         boolean exact = journal.isLogStartExact(state.epoch());
         // A slot that the operator has reported as lost may instead be the next one of a running owner.
         long lowestSeal = sealFirstFreeSlot(state.logStart());

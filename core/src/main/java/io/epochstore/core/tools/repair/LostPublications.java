@@ -47,6 +47,7 @@ final class LostPublications {
     private int lostRecordCount;
     private boolean followsLostRecord;
     private boolean tableListLost;
+    private boolean tailLost;
     private boolean flushLost;
     private boolean mergeLost;
 
@@ -67,6 +68,11 @@ final class LostPublications {
     void addLostTableList(List<TableChunkDescriptor> tables) {
         tableListLost = true;
         tables.forEach(table -> outdatedTables.add(table.key()));
+    }
+
+    /** Records that no record follows the lost ones, so that none can account for an absent chunk. */
+    void addLostTail() {
+        tailLost = true;
     }
 
     boolean isOutdated(TableKey key) {
@@ -150,7 +156,7 @@ final class LostPublications {
     boolean mayHideLostChunk(boolean logCollected, Predicate<ChunkKey> isAccountedFor) {
         boolean flushed = flushLost || logCollected;
         // With several lost records, an absent chunk may as well have been collected, or never written.
-        if (tableListLost || lostRecordCount != 1 || !(flushed || mergeLost)) {
+        if (tableListLost || (lostRecordCount != 1 && !tailLost) || !(flushed || mergeLost)) {
             return tableListLost;
         }
 

@@ -49,7 +49,7 @@ final class SurvivingSlots<T> {
 
     private final AtomicLong provenOffset = new AtomicLong();
 
-    /** The slots that a check or the operator has reported as missing. */
+    /** The slots that a check or the operator has reported as missing, or that a progress record requires. */
     private final NavigableSet<Long> missingOffsets = new ConcurrentSkipListSet<>();
 
     private volatile boolean sealedByOwner;
@@ -156,6 +156,11 @@ final class SurvivingSlots<T> {
         return sizesByOffset.navigableKeySet();
     }
 
+    /** Returns whether {@code key} is the first copy of the slot after the last stored one. */
+    boolean isListedEnd(SystemChunkKey key) {
+        return !sizesByOffset.isEmpty() && key.equals(getKey(sizesByOffset.lastKey() + 1));
+    }
+
     NavigableSet<Long> getSeals() {
         return seals;
     }
@@ -186,6 +191,13 @@ final class SurvivingSlots<T> {
     void reportLostTail(long startOffset) {
         missingOffsets.add(
                 Longs.max(startOffset, getProvenOffset(), writtenOffsets.isEmpty() ? 0 : writtenOffsets.last() + 1));
+    }
+
+    /** Reports that an object outside this sequence shows all slots below {@code endOffset} to be committed. */
+    void reportCommittedSlots(long endOffset) {
+        if (endOffset > 0) {
+            missingOffsets.add(endOffset - 1);
+        }
     }
 
     /** Returns whether any slot that was read has the owner's content. */

@@ -8,11 +8,13 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalProgress;
 import io.epochstore.core.format.journal.JournalRecord;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.EpochKey;
@@ -380,7 +382,9 @@ class LostTailTest {
                     cluster, TakeoverHint.NONE, inJournal ? firstLost.withOffset(lastSnapshotOffset) : firstLost);
 
             assertThat(cluster.runRepair()).isNotEmpty();
-            assertThat(reusesOffsets(cluster, owner, TakeoverHint.NONE)).isFalse();
+            assertThat(cluster.await(
+                            cluster.startNode(owner.evidence()).container().getSegmentInfo(owner.segmentId())))
+                    .returns((long) owner.length(), SegmentInfo::length);
         });
     }
 
@@ -396,8 +400,63 @@ class LostTailTest {
             assertTakeoverReports(cluster, TakeoverHint.NONE, firstLost);
 
             assertFsckReports(cluster, firstLost);
-            assertThat(cluster.runRepair()).isNotEmpty();
-            assertThat(reusesOffsets(cluster, owner, TakeoverHint.NONE)).isFalse();
+            assertThat(cluster.runRepair()).singleElement().matches(RepairReport::segmentsMayBeMissing);
+            assertThat(cluster.await(
+                            cluster.startNode(owner.evidence()).container().getSegmentInfo(owner.segmentId())))
+                    .returns(true, SegmentInfo::sealed)
+                    .satisfies(info -> assertThat(info.length())
+                            .isBetween(
+                                    owner.length() - (inJournal ? 0L : Format.LOG_WINDOW + 1), (long) owner.length()));
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    /** Either a progress marker proves the loss, or the operator reports its first key. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairOfALostJournalTailKeepsAllItsCheckpoints(boolean hasMarker) {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Container container = fixture.owner.container();
+            cluster.sleepMillis(100);
+            JournalKey firstLost = cluster.recoverVersion().getJournalEnd();
+            fixture.appendText("x");
+            cluster.await(container.collectNow());
+            long sealedId = cluster.await(container.createSegment("sealed", RetentionPolicy.KEEP_ALL, 0))
+                    .segmentId();
+            cluster.await(container.sealSegment(sealedId));
+            do {
+                cluster.await(container.collectNow());
+                fixture.appendText("x");
+            } while (hasMarker && container.getStatus().hint().journalOffset() <= 2 * JournalProgress.INTERVAL);
+            CrashedOwner owner = crashOwner(cluster, fixture.owner, fixture.segmentId, (int)
+                    fixture.getInfo().length());
+            loseSlots(cluster, owner.journalEnd(), (int) (owner.journalEnd().offset() - firstLost.offset()), 0);
+            cluster.getObjects().keySet().removeIf(key -> !hasMarker && key.contains("/progress/"));
+
+            runRepair(cluster, hasMarker ? List.of() : List.of(firstLost), /* releaseQuarantine= */ false);
+
+            fixture.owner = cluster.startNode(owner.evidence());
+            assertThat(cluster.await(fixture.owner.container().getSegmentInfo(sealedId)))
+                    .returns("sealed", SegmentInfo::name)
+                    .returns(true, SegmentInfo::sealed);
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("x".repeat(owner.length()));
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    @Test
+    void damagedJournalRecordDoesNotHideALostLogTail() {
+        runScenario(0, cluster -> {
+            CrashedOwner owner = appendAndCrash(cluster, 40, /* checkpointsEachAppend= */ false);
+            loseSlots(cluster, owner.logEnd(), Format.LOG_WINDOW + 1, 0);
+            InjectedDamage.inject(
+                    cluster,
+                    owner.journalEnd().withOffset(JournalState.FIRST_SLOT).format(),
+                    InjectedDamage.Kind.FLIP_LAST_BYTE);
+
+            assertThat(cluster.runRepair()).anyMatch(RepairReport::segmentsMayBeMissing);
+
+            assertSegmentIsSealed(cluster, owner.evidence(), owner.segmentId());
         });
     }
 
