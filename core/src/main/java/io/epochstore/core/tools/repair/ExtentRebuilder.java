@@ -31,6 +31,7 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
     private final SourceResolver resolver;
     private final Disposal disposal;
     private final EpochWriter writer;
+    private final RestorePoints restorePoints;
     private final ChunkKey defaultLossCause;
     private final Queue<ExtentRow> ready = new ArrayDeque<>();
     private final List<Damage.DamagedRange> losses = new ArrayList<>();
@@ -43,6 +44,7 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
             SourceResolver resolver,
             Disposal disposal,
             EpochWriter writer,
+            RestorePoints restorePoints,
             ChunkKey defaultLossCause) {
         this.context = context;
         this.segments = segments;
@@ -50,6 +52,7 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
         this.resolver = resolver;
         this.disposal = disposal;
         this.writer = writer;
+        this.restorePoints = restorePoints;
         this.defaultLossCause = defaultLossCause;
     }
 
@@ -160,7 +163,11 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
     private void coverPage(EvidencePages.Page page, List<ByteSource> sources) {
         if (cover == null) {
             cover = new SegmentCover(
-                    segments.requireSegment(page.segmentId()), this, defaultLossCause, context.getTimeMillis());
+                    segments.requireSegment(page.segmentId()),
+                    this,
+                    restorePoints,
+                    defaultLossCause,
+                    context.getTimeMillis());
         }
         cover.addPage(page, sources);
         if (page.isLast()) {

@@ -172,7 +172,8 @@ final class Rebuild {
                 SegmentOperations::segmentId);
         var pages = new EvidencePages(
                 options.pageSize(), segments.getIds(), iterateExtents(), inventory, packedExtents, sections);
-        return new ExtentRebuilder(context, segments, pages, resolver, disposal, writer, findDefaultLossCause());
+        return new ExtentRebuilder(
+                context, segments, pages, resolver, disposal, writer, restorePoints, findDefaultLossCause());
     }
 
     private Iterator<EvidencePages.SurvivingExtent> iterateExtents() {

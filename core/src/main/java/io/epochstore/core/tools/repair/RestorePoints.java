@@ -46,4 +46,10 @@ final class RestorePoints {
         Long restoreEpoch = possiblySkippedEpochs.ceiling(spare.epoch());
         return restoreEpoch == null || restoreEpoch >= original.epoch();
     }
+
+    /** Returns whether a restore is known to follow the creation of {@code earlier}, and to precede that of {@code later}. */
+    boolean hasRestoreBetween(ChunkKey earlier, ChunkKey later) {
+        Long restoreEpoch = skippedEpochs.ceiling(earlier.epoch());
+        return restoreEpoch != null && restoreEpoch < later.epoch();
+    }
 }

@@ -51,6 +51,7 @@ final class SegmentCover {
 
     private final SegmentDraft segment;
     private final Output output;
+    private final RestorePoints restorePoints;
     private final ChunkKey defaultLossCause;
     private final long timeMillis;
 
@@ -67,9 +68,15 @@ final class SegmentCover {
     private long lastTimeMillis;
 
     /** Creates a cover that attributes to {@code defaultLossCause} each loss that no source explains. */
-    SegmentCover(SegmentDraft segment, Output output, ChunkKey defaultLossCause, long timeMillis) {
+    SegmentCover(
+            SegmentDraft segment,
+            Output output,
+            RestorePoints restorePoints,
+            ChunkKey defaultLossCause,
+            long timeMillis) {
         this.segment = segment;
         this.output = output;
+        this.restorePoints = restorePoints;
         this.defaultLossCause = segment.findLossCause().orElse(defaultLossCause);
         this.timeMillis = timeMillis;
         this.offset = segment.getStartOffset();
@@ -138,8 +145,10 @@ final class SegmentCover {
             long nextOffset = upcoming.hasNext()
                     ? Math.min(limitOffset, requireNonNull(upcoming.peek()).startOffset())
                     : limitOffset;
-            ByteSource best =
-                    active.stream().min(Comparator.comparing(ByteSource::role)).orElse(null);
+            ByteSource best = active.stream()
+                    .filter(source -> !isSuperseded(source, active))
+                    .min(Comparator.comparing(ByteSource::role))
+                    .orElse(null);
             if (best == null) {
                 addLoss(nextOffset, defaultLossCause, /* newLoss= */ true);
             } else if (!best.isReadable()) {
@@ -152,6 +161,14 @@ final class SegmentCover {
             }
         }
         finishCopy();
+    }
+
+    /** Returns whether no row describes {@code source}, and one of the {@code overlapping} sources follows a later restore. */
+    private boolean isSuperseded(ByteSource source, List<ByteSource> overlapping) {
+        return source.timeIndex().isEmpty()
+                && restorePoints.precedesRestore(source.getKey())
+                && overlapping.stream()
+                        .anyMatch(other -> restorePoints.hasRestoreBetween(source.getKey(), other.getKey()));
     }
 
     /**

@@ -3,15 +3,20 @@ package io.epochstore.core.tools.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ListedEpoch;
+import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.knownbug.KnownBug;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repairs of a store whose data chunks and metadata are from backups of different ages. */
 class RestoredStoreRepairTest {
@@ -79,23 +84,46 @@ class RestoredStoreRepairTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"#", "###", "######"})
+    void appendsAfterARestoreSupersedeDiscardedBytes(String discardedText) {
+        RepairTest.runScenario((_, fixture) -> {
+            repairTablesAfterRestore(fixture, discardedText);
+
+            assertThat(fixture.readText(0, 6)).isEqualTo("aaabbb");
+        });
+    }
+
     @Test
     void lossOfTheTablesBeforeAnAuditRestoresNoDiscardedBytes() {
-        RepairTest.runScenario((cluster, fixture) -> {
-            restoreStore(fixture, appendAndBackUp(fixture, "aaa"), appendAndBackUp(fixture, "###"));
-            acceptRestore(fixture, 1);
-            fixture.writer.lastSequence--;
-            fixture.appendText("bbb");
-            cluster.await(fixture.owner.container().collectNow());
-            fixture.owner.process().kill();
-            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
-            fixture.repairOnce();
+        RepairTest.runScenario((_, fixture) -> {
+            repairTablesAfterRestore(fixture, "######");
             String text = fixture.readText(0, Long.MAX_VALUE);
 
             KnownBug.expectFailure(
                     "bug-repair-restores-discarded-bytes",
                     () -> assertThat(text).isEqualTo("aaabbb"));
         });
+    }
+
+    /** Appends "aaa", then {@code discardedText} before a restore and "bbb" after it, and repairs the loss of all tables. */
+    private static void repairTablesAfterRestore(RepairTest.Fixture fixture, String discardedText) {
+        restoreStore(fixture, appendAndBackUp(fixture, "aaa"), appendAndBackUp(fixture, discardedText));
+        acceptRestore(fixture, 1);
+        fixture.writer.lastSequence--;
+        fixture.appendText("bbb");
+        // The extents of a later segment widen the lost key range beyond the end of "bbb".
+        Container container = fixture.owner.container();
+        long laterId = fixture.cluster
+                .await(container.createSegment("later", RetentionPolicy.KEEP_ALL, 0))
+                .segmentId();
+        var writer = new ModelSegment.Writer(new WriterKey(laterId, new UUID(0, 2)));
+        long generation = fixture.cluster.openWriter(container, writer.key).generation();
+        fixture.cluster.await(RepairCluster.startAppend(container, writer.newAppend(generation, 1, "x")));
+        fixture.cluster.await(container.collectNow());
+        fixture.owner.process().kill();
+        fixture.cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+        fixture.repairOnce();
     }
 
     private static Map<String, byte[]> appendAndBackUp(RepairTest.Fixture fixture, String text) {
