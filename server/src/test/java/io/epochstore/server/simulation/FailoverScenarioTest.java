@@ -68,8 +68,10 @@ class FailoverScenarioTest {
             String owner = run.getFirstSegmentOwner();
             injectWrongReads(run, List.of(owner), "/segment/", reportsAbsent);
 
-            assertThat(read.getAsBoolean()).as("first read succeeds").isFalse();
+            // A listing contradicts the 404s, so the client repeats that read until the container has moved.
+            assertThat(read.getAsBoolean()).as("first read succeeds").isEqualTo(reportsAbsent);
             assertThat(run.waitUntil(read)).as("a later read succeeds").isTrue();
+            assertThat(run.getFirstSegmentOwner()).isNotEqualTo(owner);
         });
     }
 
