@@ -78,7 +78,7 @@ final class Rebuild {
         log = new LogSalvage(context, journal);
         restorePoints = new RestorePoints(context, fencedEpoch);
         inventory = new Inventory(context, fencedEpoch, restorePoints);
-        tables = new TableSalvage(context, journal, log, inventory, options.tables());
+        tables = new TableSalvage(context, journal, log, inventory, restorePoints, options.tables());
         writer = new EpochWriter(context, fencedEpoch + 1, options.tables());
         output = writer.newBatch();
         segments = new SegmentDrafts(tables);

@@ -8,6 +8,8 @@ import com.google.common.collect.PeekingIterator;
 import com.google.common.primitives.Longs;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.TimeIndex;
@@ -24,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +66,10 @@ final class SegmentCover {
 
     private final List<ByteSource> pendingCopy = new ArrayList<>();
     private final Set<StoredRange> referenced = new HashSet<>();
+
+    /** For each epoch, the lowest source in a pack or log chunk. No earlier epoch has checkpointed the segment beyond its start. */
+    private final Map<Long, ByteSource> firstAppendsByEpoch = new TreeMap<>();
+
     private OptionalLong nextRowTimeMillis = OptionalLong.empty();
     private long offset;
     private long lastTimeMillis;
@@ -109,7 +116,18 @@ final class SegmentCover {
     /** A footer repeats what a row says, without its commit times. */
     private void mergeSources(List<ByteSource> added) {
         Map<List<?>, ByteSource> distinct = new LinkedHashMap<>();
+        added.stream()
+                .filter(source -> source.role() != Role.LOST
+                        && (source.getKey() instanceof PackKey || source.getKey() instanceof LogKey))
+                .forEach(source -> firstAppendsByEpoch.merge(
+                        source.getKey().epoch(),
+                        source,
+                        BinaryOperator.minBy(Comparator.comparingLong(ByteSource::startOffset))));
         for (ByteSource source : Iterables.concat(sources, added)) {
+            if (isDiscarded(source)) {
+                output.dropSource(source);
+                continue;
+            }
             if (source.role() != Role.SPARE) {
                 segment.raiseLength(source.range().getEndOffset());
             }
@@ -163,10 +181,23 @@ final class SegmentCover {
         finishCopy();
     }
 
+    private boolean mayBeDiscarded(ByteSource source) {
+        return source.timeIndex().isEmpty() && restorePoints.precedesRestore(source.getKey());
+    }
+
+    /** Returns whether no row describes {@code source}, and it ends above the start of an append from after a later restore. */
+    private boolean isDiscarded(ByteSource source) {
+        return source.role() != Role.SPARE
+                && mayBeDiscarded(source)
+                && firstAppendsByEpoch.values().stream()
+                        .anyMatch(
+                                append -> append.startOffset() < source.range().getEndOffset()
+                                        && restorePoints.hasRestoreBetween(source.getKey(), append.getKey()));
+    }
+
     /** Returns whether no row describes {@code source}, and one of the {@code overlapping} sources follows a later restore. */
     private boolean isSuperseded(ByteSource source, List<ByteSource> overlapping) {
-        return source.timeIndex().isEmpty()
-                && restorePoints.precedesRestore(source.getKey())
+        return mayBeDiscarded(source)
                 && overlapping.stream()
                         .anyMatch(other -> restorePoints.hasRestoreBetween(source.getKey(), other.getKey()));
     }

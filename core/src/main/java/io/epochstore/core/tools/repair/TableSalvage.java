@@ -114,6 +114,7 @@ final class TableSalvage {
             JournalSalvage journal,
             LogSalvage log,
             Inventory inventory,
+            RestorePoints restorePoints,
             TableSettings settings) {
         this.context = context;
         this.inventory = inventory;
@@ -154,6 +155,8 @@ final class TableSalvage {
                     .map(key -> journal.mayBePublished(key) && !inventory.isAbandoned(key)
                             ? new Candidate(key, Status.UNDECIDED, 0, KeyRange.ALL)
                             : new Candidate(key, Status.OBSOLETE, OLDEST, KeyRange.ALL))
+                    // Its rows may describe a discarded history.
+                    .filter(chunk -> chunk.status() != Status.OBSOLETE || !restorePoints.precedesRestore(chunk.key()))
                     .toList());
         }
     }

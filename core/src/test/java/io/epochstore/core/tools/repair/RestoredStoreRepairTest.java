@@ -88,31 +88,35 @@ class RestoredStoreRepairTest {
     @ValueSource(strings = {"#", "###", "######"})
     void appendsAfterARestoreSupersedeDiscardedBytes(String discardedText) {
         RepairTest.runScenario((_, fixture) -> {
-            repairTablesAfterRestore(fixture, discardedText);
+            repairTablesAfterRestore(fixture, discardedText, "bbb");
 
-            assertThat(fixture.readText(0, 6)).isEqualTo("aaabbb");
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
         });
     }
 
     @Test
     void lossOfTheTablesBeforeAnAuditRestoresNoDiscardedBytes() {
         RepairTest.runScenario((_, fixture) -> {
-            repairTablesAfterRestore(fixture, "######");
+            repairTablesAfterRestore(fixture, "######", "");
             String text = fixture.readText(0, Long.MAX_VALUE);
 
             KnownBug.expectFailure(
                     "bug-repair-restores-discarded-bytes",
-                    () -> assertThat(text).isEqualTo("aaabbb"));
+                    () -> assertThat(text).isEqualTo("aaa"));
         });
     }
 
-    /** Appends "aaa", then {@code discardedText} before a restore and "bbb" after it, and repairs the loss of all tables. */
-    private static void repairTablesAfterRestore(RepairTest.Fixture fixture, String discardedText) {
-        restoreStore(fixture, appendAndBackUp(fixture, "aaa"), appendAndBackUp(fixture, discardedText));
+    /** Appends "aaa", then {@code discardedText} before a restore and {@code laterText} after it, and repairs the loss of all tables but the discarded ones. */
+    private static void repairTablesAfterRestore(RepairTest.Fixture fixture, String discardedText, String laterText) {
+        Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+        Map<String, byte[]> newer = appendAndBackUp(fixture, discardedText);
+        restoreStore(fixture, older, newer);
         acceptRestore(fixture, 1);
         fixture.writer.lastSequence--;
-        fixture.appendText("bbb");
-        // The extents of a later segment widen the lost key range beyond the end of "bbb".
+        if (!laterText.isEmpty()) {
+            fixture.appendText(laterText);
+        }
+        // The extents of a later segment widen the lost key range beyond the end of this one.
         Container container = fixture.owner.container();
         long laterId = fixture.cluster
                 .await(container.createSegment("later", RetentionPolicy.KEEP_ALL, 0))
@@ -123,6 +127,9 @@ class RestoredStoreRepairTest {
         fixture.cluster.await(container.collectNow());
         fixture.owner.process().kill();
         fixture.cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+        fixture.cluster
+                .getObjects()
+                .putAll(Maps.filterKeys(newer, key -> key.contains("/table/") && !older.containsKey(key)));
         fixture.repairOnce();
     }
 
