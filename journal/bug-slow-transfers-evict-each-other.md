@@ -18,3 +18,5 @@
   frame transport that receives under 256 KiB/s while `deliveries` is full.
 - **Tests.** `FrameConnectionTest.largeRequestsOnASaturatedLinkWaitForMemory`, `EvictingBudgetTest` and
   `ListenerMemoryTest.progressOfAConnectionProtectsOnlyItsStreamsWithAnOpenWindow`. `ListenerMemoryTest.largeGrpcAppendsWaitForMemory` is an expected failure.
+- **Regression.** An independent model tester's 14 slow uploads filled the budget, and delayed other appends of 1 MiB or more by 75 s. With ten, the delay was 64 s
+  instead of 0.4 s. The fix stays, since 60 slow clients now all succeed, of which 33 failed before. This delay has no test.
