@@ -1,10 +1,10 @@
 # Cost of the correctness fixes
 
-This compares dd8c34d9, before the fixes, with bc56cf4e. Later commits were not measured, and nothing was tuned.
+This compares dd8c34d9, before the fixes, with bc56cf4e and with the later 16def045. Later commits were not measured, and nothing was tuned.
 
 ## Method
 
-Both commits were built on one 32-core AMD EPYC virtual machine that ran nothing else; its host had other tenants.
+For each comparison, both commits were built on one new 32-core AMD EPYC virtual machine that ran nothing else; its host had other tenants.
 Three runs of each alternated, dd8c34d9 first, without a warmup run. Lists have every run, in order. Times are in ms.
 
 ```sh
@@ -13,7 +13,7 @@ bin/epochstore --version && bin/epochstore train    # once in each checkout
 bin/epochstore bench workloads/fleet-slice.json --report report.json
 ```
 
-## `fleet-slice`
+## `fleet-slice` at bc56cf4e
 
 Every run was valid, acknowledged 187.5 MB/s, read back 15.0 GB, and had no violation or unexplained takeover.
 
@@ -35,6 +35,27 @@ Every run was valid, acknowledged 187.5 MB/s, read back 15.0 GB, and had no viol
 The added 30 ms and GETs are consistent with the [confirmation of log slots](../docs/takeover.md#commit), but no fix was measured separately.
 The CPU cost is uncertain: the ranges overlap, and the wait for the host's CPUs varied widely.
 
-## `zonal-log`
+## `fleet-slice` at 16def045
+
+dd8c34d9 ran again, on this comparison's machine. Every run was valid, acknowledged 187.5 MB/s, read back 15.0 GB, and had no violation or unexplained takeover.
+
+| Figure | Target | dd8c34d9 | 16def045 | Change of the median | Change at bc56cf4e |
+|---|---|---|---|---|---|
+| `ackP50Ms` | | 132, 132, 133 | 171, 171, 171 | +29% | +23% |
+| `ackP99Ms` | 250 | 241, 237, 239 | 285, 285, 285 | +19%; **missed** | +14% |
+| `ackMaxMs` | | 400, 396, 399 | 508, 502, 472 | +26% | +6% |
+| `plannedStallP99Ms` | | 393, 308, 379 | 458, 379, 424 | +12% | +29% |
+| `takeoverP99Ms` | | 391, 432, 531 | 444, 470, 501 | +9% | -48% |
+| `mbPerCpuSecond` | 1.75 times 0.1.0 | 204, 206, 203 | 162, 149, 155 | -24%; already missed | -7% |
+| `sustainedMBps` | | 175, 171, 171 | 171, 170, 171 | 0% | -1% |
+| `putsPerGB` | 2,500 | 2,427, 2,417, 2,421 | 2,531, 2,527, 2,530 | +4%; **now missed** | 0% |
+| `getsPerGB` | | 466, 584, 563 | 4,402, 4,413, 4,451 | 7.8 times | 4.5 times |
+| `requestDollarsPerTB` | | 12.4, 12.4, 12.5 | 14.5, 14.5, 14.5 | +17% | +6% |
+| `peakNodeRssMB` | 2,048 | 1,241, 1,345, 1,391 | 1,276, 1,254, 1,290 | -5% | +6% |
+| Wait for the host's CPUs, in s | | 15, 30, 10 | 13, 68, 13 | | |
+
+Here the ranges of `mbPerCpuSecond` do not overlap. Those of the planned stall, the takeover and the resident set do. No fix was measured separately.
+
+## `zonal-log` at bc56cf4e
 
 The result is inconclusive: the host was overloaded, and three of the six runs were invalid. `ackP50Ms` was 81, 82, 67 before, and 119, 99, 97 after.
