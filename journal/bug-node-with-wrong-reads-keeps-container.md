@@ -1,4 +1,4 @@
-# A node that alone got wrong reads kept its container
+# A node that alone got wrong reads kept its container (partly open)
 
 - **Found by** a model reviewer, and reproduced by an independent model tester of the recorded bugs.
 - **Symptom.** One node got 404s or corrupt bytes for intact objects. Requests failed until an operator moved the container.
@@ -7,8 +7,11 @@
   heartbeat says so, and the controller excludes the node until a later comparison differs.
 - **First attempt.** Looking for damage every 2 s passed the simulation, but failed 2 of 3 runs on real processes. The owner's smaller recheck missed the
   flipped bit and cleared the damage with the same period. The node now looks every 200 ms; damage that clears sooner is not compared.
+- **Second attempt.** With one round, an independent model tester's intermittent corruption for all nodes excluded healthy ones. Five rounds must now agree.
+- **Still open.** A node whose chunk GETs alone get 403, 500 or a truncated body keeps its containers, since such a read gives no verdict. No fix was tried.
+  `ownerWhoseReadsAloneAreRefusedLosesItsContainer` is the expected failure.
 - **Rejected.** One trial move for each report. With real damage, which is more common, that loses the owner's cached table blocks and its
   [record of the damage](bug-damage-status-is-inexact.md). And nothing would prove the node's fault, so balancing would load it again.
-- **Cost.** While a node has damage, it and one peer read one whole object every 20 s, outside the memory budgets. A node's 403s are not compared.
+- **Cost.** While a node has damage, it and one peer read one whole object up to six times every 20 s, outside the memory budgets.
 - **Tests.** In `FailoverScenarioTest`: `ownerThatAloneGetsWrongReadsLosesItsContainer`, `ownerThatAloneCannotOpenItsContainerLosesIt` and
   `objectThatNoNodeCanReadMovesNoContainer`. `ControllerTest.containerMovesOnlyOnceAPeerHasReadWhatItsOwnerCannot`, and `ObjectVerificationTest`.

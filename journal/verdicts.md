@@ -44,7 +44,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Surviving 0.1.0 process blocks containers | [Fixed](bug-old-node-blocks-containers.md) | |
 | Calls exceed 30 s after a restart of all nodes | [Open](bug-restart-delays-add-up.md) | Reproduced in a test; no fix tried. A model tester saw such calls again, after successive crashes of several nodes |
 | One damaged table block stops all mutations of a container | [Open](bug-damaged-block-stops-mutations.md) | Appending without the counters only postponed it, and is unsafe |
-| Node that alone gets wrong reads keeps its containers | [Fixed](bug-node-with-wrong-reads-keeps-container.md) | |
+| Node that alone gets wrong reads keeps its containers | [Partly open](bug-node-with-wrong-reads-keeps-container.md) | Fixed for 404s and corrupt bytes |
 | Temporary 404s fail reads and end a starting node | Partly open | [Fixed](bug-starting-node-exits.md) for the start and for reads of a served container, [open](bug-wrong-404s-fail-reads.md) for reads during a takeover |
 | Bucket outage stops containers and their takeovers | Partly open | [Fixed](bug-epoch-probes-wait-for-other-buckets.md) for containers with nothing in it, otherwise [open](bug-bucket-outage-stops-takeovers.md) |
 | No failover during a bucket fault | [Fixed](bug-no-failover-during-bucket-outage.md) | |

@@ -25,7 +25,10 @@ import org.slf4j.LoggerFactory;
 public final class ReadComparison {
     private static final Logger LOG = LoggerFactory.getLogger(ReadComparison.class);
 
-    /** A comparison reads a whole object up to three times. */
+    /** An intermittent fault that all nodes share looks like this node's alone in up to a quarter of the rounds. */
+    private static final int ROUND_COUNT = 5;
+
+    /** In each round, both nodes read a whole object. */
     private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(20);
 
     private final HostContext context;
@@ -76,9 +79,11 @@ public final class ReadComparison {
         Scheduler scheduler = context.scheduler();
         try {
             // The object may be restored after the first read, and so only the last one shows a difference.
-            boolean misread = !scheduler.await(context.factory().isObjectIntact(key))
-                    && scheduler.await(peers.verifyObject(peer, key))
-                    && !scheduler.await(context.factory().isObjectIntact(key));
+            boolean misread = !scheduler.await(context.factory().isObjectIntact(key));
+            for (int round = 0; misread && round < ROUND_COUNT; round++) {
+                misread = scheduler.await(peers.verifyObject(peer, key))
+                        && !scheduler.await(context.factory().isObjectIntact(key));
+            }
             misreadKey = misread ? Optional.of(key) : Optional.empty();
             if (misread) {
                 LOG.error("This node gets wrong reads of object {}, which node {} reads intact", key, peer.getNodeId());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.Routing;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Scheduler;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -89,6 +91,43 @@ class FailoverScenarioTest {
 
             crashes.forEach(Cancellable::cancel);
             assertThat(run.waitUntil(read)).as("a later read succeeds").isTrue();
+        });
+    }
+
+    @Test
+    void faultThatAPeerSharesIntermittentlyMovesNoContainer() {
+        runWithStoredPayload((run, read) -> {
+            String owner = run.getFirstSegmentOwner();
+            var peerReadCount = new AtomicInteger();
+            run.getCluster()
+                    .getStore()
+                    .setFaultInjector(request -> request.key().contains("/segment/")
+                                    && (request.clientName().equals(owner) || peerReadCount.getAndIncrement() % 4 == 3)
+                            ? new StoreFault.CorruptResponse()
+                            : new StoreFault.None());
+
+            assertThat(run.waitUntil(read)).isFalse();
+            assertThat(run.getFirstSegmentOwner()).isEqualTo(owner);
+            assertThat(peerReadCount).hasPositiveValue();
+        });
+    }
+
+    @Test
+    void ownerWhoseReadsAloneAreRefusedLosesItsContainer() {
+        runWithStoredPayload((run, read) -> {
+            String owner = run.getFirstSegmentOwner();
+            run.getCluster()
+                    .getStore()
+                    .setFaultInjector(request -> request.key().contains("/segment/")
+                                    && request.clientName().equals(owner)
+                            ? new StoreFault.Fail(ObjectStoreException.Kind.REJECTED)
+                            : new StoreFault.None());
+
+            boolean succeeded = run.waitUntil(read);
+
+            KnownBug.expectFailure(
+                    "bug-node-with-wrong-reads-keeps-container",
+                    () -> assertThat(succeeded).isTrue());
         });
     }
 
