@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Finds a journal that a successor has collected, in a store that lacks the successor's record because its buckets were
+ * Finds a journal that a successor has collected, in a store that lacks the successor's record because its objects were
  * restored from copies of different ages. A handoff leaves no seal, so such an epoch seems to have written nothing, and the
  * audit would delete its chunks. Methods block.
  */
@@ -34,8 +34,7 @@ public final class CollectedJournal {
 
     /** If {@code last} is the version of the permanent first record, describes a key that contradicts an end of the journal there. */
     public static Optional<String> findProof(ContainerStore store, JournalState last) {
-        if (last.offset() != JournalState.FIRST_SLOT
-                || store.buckets().getRecord().getBucketCount() == 1) {
+        if (last.offset() != JournalState.FIRST_SLOT) {
             return Optional.empty();
         }
         JournalKey nextSlot = last.getJournalKey(last.offset() + 1);

@@ -18,6 +18,7 @@ import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.simulator.StoreRequest;
 import java.util.List;
@@ -190,6 +191,63 @@ class RestoreTest {
                     .isNotEmpty()
                     .isSubsetOf(cluster.getObjects().keySet());
             assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    @Test
+    void epochWhoseJournalWasCollectedDuringTheBackupOfOneBucketIsRepaired() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            Container owner = cluster.openContainer("original");
+            TestCluster.Writer writer = cluster.createSegment(owner, "truck");
+            cluster.append(owner, writer.newAppend(1, "restored;"));
+            cluster.await(owner.compactNow());
+            cluster.await(owner.collectNow());
+            Set<String> listedKeys = Set.copyOf(cluster.getObjects().keySet());
+            Container successor = handOffContainer(cluster, owner);
+            cluster.await(successor.collectNow());
+            successor.close();
+            cluster.sleepMillis(1000);
+            // The backup has neither the successor's objects nor those that it has collected.
+            cluster.getObjects().keySet().retainAll(listedKeys);
+
+            Container unrepaired = startWithoutEvidence(cluster, /* restoreAccepted= */ true);
+            cluster.sleepMillis(10_000);
+            cluster.repairContainer(buckets);
+            unrepaired.close();
+
+            assertThat(cluster.readAll(startWithoutEvidence(cluster, /* restoreAccepted= */ true), writer))
+                    .isEqualTo("restored;");
+        });
+    }
+
+    @Test
+    void auditKeepsTheUnreferencedChunksOfAnEpochBeforeTheRestoredOne() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("original");
+            TestCluster.Writer writer = cluster.createSegment(owner, "truck");
+            cluster.append(owner, writer.newAppend(1, "restored;"));
+            cluster.await(owner.checkpointNow());
+            Map<String, byte[]> packs =
+                    Map.copyOf(Maps.filterKeys(cluster.getObjects(), key -> key.contains("/pack/")));
+            assertThat(packs).isNotEmpty();
+            Container successor = handOffContainer(cluster, owner);
+            cluster.await(successor.compactNow());
+            cluster.await(successor.collectNow());
+            successor.close();
+            cluster.sleepMillis(1000);
+            // The data chunks were backed up before the compaction, and the metadata after it.
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/segment/"));
+            cluster.getObjects().putAll(packs);
+
+            Container restored = startWithoutEvidence(cluster, /* restoreAccepted= */ true);
+            cluster.await(restored.getSegmentInfo(writer.segmentId()));
+            cluster.await(restored.auditNow(Format.FIRST_EPOCH));
+            cluster.await(restored.collectNow());
+
+            KnownBug.expectFailure(
+                    "bug-audit-deletes-earlier-epoch-copy",
+                    () -> assertThat(cluster.getObjects().keySet()).containsAll(packs.keySet()));
         });
     }
 
