@@ -9,7 +9,9 @@ another, on 12 connections, and the last ended after 3.011 s. The bound is 3 s.
 takeover of about 1,800 seeds fell from 2.67 s to 2.21 s.
 
 **Cost.** The second round of a journal above 512 records reads up to 64 more slots. There, a probe is certain to hit the survivors of an unreported
-[lost run](bug-lost-run-of-slots.md) only if they are 96, where 32 sufficed.
+[lost run](bug-lost-run-of-slots.md) only if they are 96, where 32 sufficed. An independent model tester showed this with 96 lost
+records and lost progress markers: the container answered `DATA_CORRUPTED`, where the earlier stride recovered it. Undoing the fix failed 4 of 2,000 seeds, the first
+with a takeover of 3.1 s, so it stays.
 
 **Failed attempt.** c4a97b15 probed only up to `journalRecordsPerEpoch`. That changed the simulation and no server, so it was reverted.
 

@@ -104,7 +104,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Four checks excuse one more case | No bug | Reviewed when they changed; a model's review accepted three of them again |
 | Tests that check less than before | Partly open | `BackpressureTest`, `QueryLimiterTest`, `StalledReaderTest` and `RequestHedgingTest` assert the dropped properties again. Consumable content in the simulated store is checked less |
 | Simulations omit known failing faults | Partly open | Lost runs of slots and lost log seals are now injected. The others were not added |
-| Mutants were not all rerun | Open | No complete run is recorded for stored format 4 |
+| Mutants were not all rerun | Open | Most were run on stored format 4, on several commits. Two no longer compiled, and are repaired |
 | Checks that did not run on the final code | Open | No run of the fleet, of 600 simulated nodes or on separate machines is recorded since |
 | Gaps in the verifier | Open | Not tried |
 | Earlier checks changed without a review | Open | Not tried |
