@@ -6,7 +6,7 @@ another, on 12 connections, and the last ended after 3.011 s. The bound is 3 s.
 **Cause.** Each probed 129 journal slots, all in one bucket, which took a third of its time.
 
 **Fix.** The stride is 32 for the first 512 slots, and 96 above: 54 probes, in as many rounds, on servers too. With three log buckets the slowest
-takeover of about 1,800 seeds fell from 2.67 s to 2.21 s.
+takeover of about 1,800 seeds fell from 2.67 s to 2.21 s. The rounds for fences and progress records have since raised it to 2.85 s.
 
 **Cost.** The second round of a journal above 512 records reads up to 64 more slots. There, a probe is certain to hit the survivors of an unreported
 [lost run](bug-lost-run-of-slots.md) only if they are 96, where 32 sufficed. An independent model tester showed this with 96 lost

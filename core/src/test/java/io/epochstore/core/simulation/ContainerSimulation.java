@@ -205,9 +205,7 @@ final class ContainerSimulation {
     /** Half of the runs rely on background work alone, and the others request collection and an audit. */
     private void awaitCollection() {
         if (choices.drawOneIn(2)) {
-            waitUntil(
-                    "collect in the background",
-                    () -> findDataKeys().isEmpty() && !checkStore().hasProblems());
+            awaitBackgroundCollection();
         } else {
             // One audit is complete only if no zombie writes after its listing.
             waitUntil("zombies terminate", this::probeZombies);
@@ -216,9 +214,35 @@ final class ContainerSimulation {
                 context.callContainer(Container::collectNow);
                 context.callContainer(container -> container.auditNow(Format.FIRST_EPOCH));
             });
+            recordStoreCheck(true);
         }
-        recordStoreCheck(true);
         findDataKeys().forEach(key -> history.addEvent(new DataRemained(key.format())));
+    }
+
+    /** A zombie can write between the wait and the final check. The audit must then collect that object too. */
+    private void awaitBackgroundCollection() {
+        Set<String> checkedKeys = new TreeSet<>();
+        boolean settled = false;
+        while (!settled) {
+            boolean collected = waitUntil("collect in the background", () -> {
+                checkedKeys.clear();
+                checkedKeys.addAll(store.getBackingStore().getObjects().keySet());
+                return findDataKeys().isEmpty() && !checkStore().hasProblems();
+            });
+            FsckReport report = checkStore();
+            settled = !collected
+                    || report.problems().isEmpty()
+                    || report.problems().stream()
+                            .anyMatch(problem ->
+                                    checkedKeys.contains(problem.subject()) || !isInFencedEpoch(problem.subject()));
+            history.addEvent(new StoreChecked(report, settled, simulation.getElapsedTime()));
+        }
+    }
+
+    private boolean isInFencedEpoch(String key) {
+        return ChunkKey.parse(key)
+                .filter(chunk -> chunk.epoch() < cluster.getLatestEpoch(chunk.containerId()))
+                .isPresent();
     }
 
     /** Sends each zombie a query, which must make it terminate. Returns true if there was no zombie. */
