@@ -7,3 +7,4 @@
 - **Rejected.** A new node could wait while an old one is live. But after a crash of all new nodes, a survivor becomes live again, and nothing would serve.
 - **Cost.** One new node that is started by mistake in a running old cluster takes all containers. Before, balancing gave it some, as irreversibly.
 - **Test.** `ElectionTest.controllerOfOlderFormatIsReplacedAndLosesItsContainers`.
+- **Regression.** [A loop of claims](bug-claim-loop-with-old-node.md).

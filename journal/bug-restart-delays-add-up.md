@@ -1,8 +1,15 @@
-# Nodes that pause during their restart delay each other (open)
+# Nodes that pause during their restart delay each other (partly open)
 
 - **Found by** the [independent check](independent-check.md), seed 33011, with calls of 32 s.
-- **Symptom.** All nodes crash. In the simulation, each one that restarts and then pauses delays the next by 12 s, and three make a call take 40 s.
-- **Cause.** `JoinVerification` waits about 7 s for the paused node's session to expire. Only then does `StreamMonitor` start its own 5 s for that
-  node's first heartbeat. The slow calls that a model tester saw after successive crashes were not traced.
-- **Tried.** No fix. The second wait could end with the session. The first keeps a node on a copy of the store from founding the cluster.
-- **Test.** `FailoverScenarioTest.callIsServedWithinTheBoundAlthoughRestartedNodesPause`, an expected failure.
+- **Symptom.** All nodes crash. In the simulation, each one that restarted and then paused delayed the next by 12 s, and three made a call take 40 s.
+- **Cause.** `JoinVerification` waits about 7 s for the paused node's session to expire. Only then did `StreamMonitor` start its own 5 s for that
+  node's first heartbeat.
+- **Fix.** A founder takes the members without a session, which it has just waited for, as silent. Three unanswered polls through ZooKeeper confirm that.
+- **Cost.** A running member without a session that gives the founder no answer for 2 s is failed over 0.6 s later, instead of 5 s later.
+- **Still open.** Five such pauses exceed 30 s. The first wait was not shortened, because it keeps a node on a copy of the store from founding the cluster
+  during a short pause. No timeout bounds the sum for any number of faults.
+- **Successive crashes.** The logs of a model tester's calls of 44 s show the same sum. All three nodes were killed, then the first to serve, then all three
+  again. Each restart took 5 to 8 s to reach ZooKeeper, and 10 to 12 s more until the election: once while 40% of the store's requests failed, and once with a bucket down.
+  In 48 simulated runs with five successive crashes, power losses or pauses among six nodes, no call took 10 s.
+- **Tests.** In `FailoverScenarioTest`: `callIsServedWithinTheBoundAlthoughRestartedNodesPause`, and the expected failure
+  `callIsServedWithinTheBoundAlthoughManyRestartedNodesPause`.

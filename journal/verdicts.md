@@ -42,7 +42,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Heap with all budgets full | Open | Not tried. [One table merge](bug-many-names-exhaust-heap.md) that exhausted it is fixed |
 | Takeovers wait for memory without a bound | [Open](bug-takeover-waits-for-memory.md) | Reproduced |
 | Surviving 0.1.0 process blocks containers | [Fixed](bug-old-node-blocks-containers.md) | |
-| Calls exceed 30 s after a restart of all nodes | [Open](bug-restart-delays-add-up.md) | Reproduced in a test; no fix tried. A model tester saw such calls again, after successive crashes of several nodes |
+| Calls exceed 30 s after a restart of all nodes | [Partly open](bug-restart-delays-add-up.md) | Each paused node costs 7 s instead of 12 s. The slow calls after successive crashes spanned two restarts of all nodes |
 | One damaged table block stops all mutations of a container | [Open](bug-damaged-block-stops-mutations.md) | Appending without the counters only postponed it, and is unsafe |
 | Node that alone gets wrong reads keeps its containers | [Partly open](bug-node-with-wrong-reads-keeps-container.md) | Fixed for 404s and corrupt bytes |
 | Temporary 404s fail reads and end a starting node | Partly open | [Fixed](bug-starting-node-exits.md) for the start and for reads of a served container, [open](bug-wrong-404s-fail-reads.md) for reads during a takeover |

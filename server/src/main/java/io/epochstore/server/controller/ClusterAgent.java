@@ -94,6 +94,7 @@ public final class ClusterAgent implements AutoCloseable {
     }
 
     public void start() {
+        executeUnlessClosed(this::recordSilenceBeforeFounding);
         heartbeatTask.schedule();
         coordinator.addListener(_ -> evaluationTask.schedule());
         coordinator.setHeartbeatRequestListener(() -> executeUnlessClosed(() -> {
@@ -133,6 +134,17 @@ public final class ClusterAgent implements AutoCloseable {
         });
     }
 
+    /** A founder has waited for the members without a session, and none has answered. It need not wait for their first heartbeats. */
+    private void recordSilenceBeforeFounding() {
+        ClusterView view = coordinator.getView();
+        if (view.assignment().getStoreIdentity().getFounder().getIncarnation() == self) {
+            view.getLiveMembers().stream()
+                    .mapToLong(entry -> entry.getMember().getIncarnation())
+                    .filter(member -> !view.registrations().containsKey(member))
+                    .forEach(detector::recordEarlierSilence);
+        }
+    }
+
     private void runTick() {
         try {
             onTick();
@@ -146,11 +158,7 @@ public final class ClusterAgent implements AutoCloseable {
         coordinator.onTick();
         boolean stateChanged = localMember.onTick(isStoreSuspectedByPeer());
         detector.onTick();
-        var cluster = new Observation(
-                self,
-                coordinator.getView(),
-                this::getHealth,
-                environment.clock().nanoTime());
+        Observation cluster = observeCluster();
         duplicateDetector.pollDuplicates(cluster).forEach(DecisionLogger::logDuplicate);
         if (stateChanged || isHeartbeatOutdated() || tickCount % HEARTBEAT_INTERVAL_TICKS == 0) {
             publishHeartbeat();
@@ -167,11 +175,7 @@ public final class ClusterAgent implements AutoCloseable {
                 .setSequence(ownHealth.heartbeat().getSequence() + 1)
                 .addAllLostPeers(detector.getLostPeers())
                 .setZookeeperUnreachable(isZooKeeperUnreachable())
-                .setResigned(coordinator.isStale()
-                        || hasRecentWriteFailure()
-                        || detector.suspectsSelf()
-                        || controller.mayBeInCrashLoop(
-                                ownMember, environment.clock().nanoTime()))
+                .setResigned(coordinator.isStale() || hasRecentWriteFailure() || prefersOtherController())
                 .build();
         ownHealth = new PeerHealth.Alive(heartbeat);
         localMember.publishHeartbeat(heartbeat);
@@ -180,6 +184,22 @@ public final class ClusterAgent implements AutoCloseable {
             coordinator.relayHeartbeat(heartbeat);
         }
         evaluateCluster();
+    }
+
+    /** A member of an older format would claim the role, and this member would claim it back at once, in a loop. */
+    private boolean prefersOtherController() {
+        Observation cluster = observeCluster();
+        return (detector.suspectsSelf() || controller.mayBeInCrashLoop(ownMember, cluster.nowNanos()))
+                && cluster.view().assignment().getMembersList().stream()
+                        .noneMatch(entry -> cluster.hasOlderFormat(entry.getMember()));
+    }
+
+    private Observation observeCluster() {
+        return new Observation(
+                self,
+                coordinator.getView(),
+                this::getHealth,
+                environment.clock().nanoTime());
     }
 
     /** A controller that resigns after losing its connection must receive no container from its successor. */

@@ -32,6 +32,7 @@ public final class FailureDetector {
     private final Runnable onChange;
     private final Map<Long, StreamMonitor> streams = new TreeMap<>();
     private final Map<Long, RelayMonitor> relays = new TreeMap<>();
+    private final Set<Long> initiallySilentPeers = new HashSet<>();
     private int newPeerCountInTick;
 
     /** Creates a detector that runs {@code onChange} when a peer's health or a state in its heartbeat may have changed. */
@@ -86,6 +87,11 @@ public final class FailureDetector {
                 > getWorkingStreams().size();
     }
 
+    /** Records that this process has already waited for {@code incarnation}, before it monitors it. A second source must still agree. */
+    public void recordEarlierSilence(long incarnation) {
+        initiallySilentPeers.add(incarnation);
+    }
+
     /** Monitors only {@code peers}. New ones beyond {@code maxNewPeersPerTick} wait for a call in a later tick. */
     public void setMonitoredPeers(List<Member> peers, int maxNewPeersPerTick) {
         Set<Long> obsolete = new HashSet<>(streams.keySet());
@@ -94,6 +100,9 @@ public final class FailureDetector {
                 newPeerCountInTick++;
                 var stream = new StreamMonitor(peer, transport, executor, onChange);
                 streams.put(peer.getIncarnation(), stream);
+                if (initiallySilentPeers.remove(peer.getIncarnation())) {
+                    stream.expireSilenceTimeout();
+                }
                 stream.openStream();
             }
         }

@@ -76,6 +76,11 @@ final class StreamMonitor {
         return replaced;
     }
 
+    /** Makes the peer silent until its next heartbeat. */
+    void expireSilenceTimeout() {
+        silentTicks = SILENCE_TICKS;
+    }
+
     void onTick() {
         silentTicks++;
         // After a partition, a new connection recovers sooner than TCP retransmission does. Under congestion the

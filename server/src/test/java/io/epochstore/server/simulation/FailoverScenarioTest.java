@@ -228,16 +228,57 @@ class FailoverScenarioTest {
                 () -> assertThat(history.getEvents(Failover.class)).isEmpty());
     }
 
-    /** A node starts whenever the previous one is paused, so that one is running at all times. */
     @Test
     void callIsServedWithinTheBoundAlthoughRestartedNodesPause() {
-        ClusterSimulation.runScript(0, 4, run -> {
+        assertThat(measureLatencyDuringPausedRestarts(3)).isLessThan(MAX_CALL_LATENCY);
+    }
+
+    @Test
+    void callIsServedWithinTheBoundAlthoughManyRestartedNodesPause() {
+        Duration latency = measureLatencyDuringPausedRestarts(5);
+
+        KnownBug.expectFailure(
+                "bug-restart-delays-add-up", () -> assertThat(latency).isLessThan(MAX_CALL_LATENCY));
+    }
+
+    /** The new node would resign in both cases: it has restarted after a failure, or it also hears its peer only through ZooKeeper. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyNodeOfTheNewestFormatStaysTheController(boolean hasFirewall) {
+        ClusterSimulation.runScript(0, 2, run -> {
+            SimulatedCluster cluster = run.getCluster();
+            AssignmentObserver assignments = cluster.getAssignments();
+            String oldHost = cluster.getNodeHosts().get(0);
+            String newHost = cluster.getNodeHosts().get(1);
+            List<Cancellable> crashes =
+                    cluster.getNodeHosts().stream().skip(1).map(run::crashNode).toList();
+            cluster.setFormatVersion(cluster.getFormatVersion() + 1);
+            crashes.getFirst().cancel();
+            long newMember = cluster.getNode(newHost).getMember().getIncarnation();
+            assertThat(run.waitUntil(() -> assignments.getAssignment().getController() == newMember))
+                    .isTrue();
+            if (hasFirewall) {
+                cluster.getNetwork().addFault(new LinkFault(LinkFault.Kind.REJECT, List.of(newHost), List.of(oldHost)));
+            }
+            long initialWriteCount = assignments.getAssignment().getWriteCount();
+
+            assertThat(run.waitUntil(() -> assignments.getAssignment().getWriteCount() > initialWriteCount + 50))
+                    .as("the nodes claim the role in a loop")
+                    .isFalse();
+            assertThat(assignments.getAssignment().getController()).isEqualTo(newMember);
+        });
+    }
+
+    /** All nodes crash. Then a node starts whenever the previous one is paused, so that one is running at all times. */
+    private static Duration measureLatencyDuringPausedRestarts(int pauseCount) {
+        var result = new CompletableFuture<Duration>();
+        ClusterSimulation.runScript(0, pauseCount + 1, run -> {
             SimulatedCluster cluster = run.getCluster();
             List<Cancellable> crashes =
                     cluster.getNodeHosts().stream().map(run::crashNode).toList();
             CompletableFuture<Void> lookup = run.getWorkload().lookUpFirstSegment();
             CompletableFuture<Duration> latency = run.measureLatency(lookup);
-            for (int index = 0; index < 3; index++) {
+            for (int index = 0; index < pauseCount; index++) {
                 crashes.get(index).cancel();
                 SimulatedNode node = cluster.getNode(cluster.getNodeHosts().get(index));
                 while (cluster.getAssignments().getAssignment().getController()
@@ -246,12 +287,10 @@ class FailoverScenarioTest {
                 }
                 node.getEndpoint().process().pause();
             }
-            crashes.get(3).cancel();
-            Duration lookupLatency = run.getScheduler().await(latency);
-
-            KnownBug.expectFailure(
-                    "bug-restart-delays-add-up", () -> assertThat(lookupLatency).isLessThan(MAX_CALL_LATENCY));
+            crashes.get(pauseCount).cancel();
+            result.complete(run.getScheduler().await(latency));
         });
+        return result.resultNow();
     }
 
     /** Stores a payload that no node caches, and passes {@code scenario} a read that returns whether it has succeeded. */

@@ -35,6 +35,7 @@ final class SimulatedCluster {
     private final List<String> nodeHosts;
     private final Map<String, SimulatedNode> latestNodesByHost = new HashMap<>();
     private final List<Consumer<ReceivedCall>> callObservers = new ArrayList<>();
+    private int formatVersion;
 
     record ReceivedCall(Endpoint caller, String fullMethodName) {}
 
@@ -136,6 +137,15 @@ final class SimulatedCluster {
     Cancellable addCallObserver(Consumer<ReceivedCall> observer) {
         callObservers.add(observer);
         return () -> callObservers.remove(observer);
+    }
+
+    int getFormatVersion() {
+        return formatVersion;
+    }
+
+    /** Sets the stored format that later processes announce. All processes write the current one. */
+    void setFormatVersion(int version) {
+        formatVersion = version;
     }
 
     List<String> getNodeHosts() {

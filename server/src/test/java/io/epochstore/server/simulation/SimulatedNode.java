@@ -67,6 +67,7 @@ final class SimulatedNode {
                 .setNodeId(nodeId)
                 .setClientAddress(address)
                 .setPeerAddress(address)
+                .setFormatVersion(cluster.getFormatVersion())
                 .build();
         var allocator = new TrackingAllocator();
         var platform = new NodePlatform(
