@@ -1,10 +1,10 @@
-# A damaged extent depended on the one log copy that it names (partly open)
+# A damaged extent depended on the one log copy that it names
 
 - **Found by** an independent model tester of the core, with three log buckets.
 - **Symptom.** After the loss of the named copy's bucket, `container compact` and `bucket replace` never finished, although reads used the other copies.
-- **Cause.** `CompactionJob` checked only that bucket.
-- **Fix.** Two reachable copies suffice.
+  After the extent's removal, `fsck` reported the other two copies as leaked until an audit found them.
+- **Cause.** `CompactionJob` checked only that bucket, and `ChunkReferences` marked only that copy.
+- **Fix.** Two reachable copies suffice. The release marks the slot in every log bucket in use, since a transaction must not wait for the epoch record that lists the copies.
 - **Cost.** While that bucket is down, one GET of an epoch record for each check of such an extent.
-- **Still open; no fix tried.** `ChunkReferences` marks only the named copy, so `fsck` reports the other two as leaked until an audit finds them.
-  `fsck` also fails while the named bucket is down, until the extent is compacted.
-- **Tests.** `LogCopyDamageTest.damagedExtentIsCompactedWithoutTheBucketThatItNames`, and the expected failure `compactionOfADamagedExtentReleasesAllCopies`.
+- **Unchanged.** `fsck` reads the named copy, so it fails while that bucket is down, until the extent is compacted.
+- **Tests.** `LogCopyDamageTest.damagedExtentIsCompactedWithoutTheBucketThatItNames` and `compactionOrDeletionOfADamagedExtentReleasesAllCopies`.

@@ -23,7 +23,6 @@ import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.core.tools.inspect.StoredSegment;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.io.ByteArrayOutputStream;
@@ -135,24 +134,23 @@ class LogCopyDamageTest {
         });
     }
 
-    @Test
-    void compactionOfADamagedExtentReleasesAllCopies() {
-        TestCluster.runScenario(
-                ContainerConfig.DEFAULT,
-                /* seedCount= */ 1,
-                cluster -> {
-                    cluster.useBuckets(1, 3);
-                    Container owner = cluster.openContainer("owner");
-                    appendAndStop(cluster, owner, cluster.createSegment(owner, "a"));
-                    Container next = checkpointDamagedExtent(cluster, () -> {});
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void compactionOrDeletionOfADamagedExtentReleasesAllCopies(boolean deletesSegment) {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            appendAndStop(cluster, owner, writer);
+            Container next = checkpointDamagedExtent(cluster, () -> {});
+            assertThat(cluster.findKeys("c3/E1/log/O2.")).hasSize(3);
 
-                    cluster.await(next.compactNow());
-                    cluster.await(next.collectNow());
+            CompletableFuture<?> release = deletesSegment ? next.deleteSegment(writer.segmentId()) : next.compactNow();
+            cluster.await(release);
+            cluster.await(next.collectNow());
 
-                    KnownBug.expectFailure(
-                            "bug-damaged-extent-names-one-copy",
-                            () -> assertThat(cluster.findKeys("c3/E1/log/O2.")).isEmpty());
-                });
+            assertThat(cluster.findKeys("c3/E1/log/O2.")).isEmpty();
+        });
     }
 
     /** Returns a successor whose checkpoint found every copy of slot 2 corrupt, and named that in bucket 1. The copies are intact again. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
 import io.epochstore.core.format.chunk.SegmentChunkFormat;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
@@ -12,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Marks chunks in the same batch that removes their last reference, so that a crash can leak none. */
 public final class ChunkReferences {
@@ -26,7 +28,8 @@ public final class ChunkReferences {
     }
 
     /** Drops the references of {@code extents}, whose rows the caller has removed, and marks each chunk that has none left. */
-    public static void releaseExtents(MetadataBatch rows, List<ExtentRow> extents, long timeMillis) {
+    public static void releaseExtents(
+            MetadataBatch rows, BucketRecord buckets, List<ExtentRow> extents, long timeMillis) {
         for (ExtentRow extent : extents) {
             if (!extent.isLost() && extent.chunk() instanceof SegmentChunkKey key) {
                 rows.addGarbage(key, SegmentChunkFormat.computeObjectSize(key, extent.length()), timeMillis);
@@ -38,7 +41,19 @@ public final class ChunkReferences {
                 .map(extent -> (LogKey) extent.chunk())
                 .distinct()
                 .filter(key -> !rows.isReferenced(key))
-                .forEach(key -> rows.addGarbage(key, /* sizeBytes= */ 0, timeMillis));
+                .flatMap(key -> listPossibleCopies(key, buckets).stream())
+                .distinct()
+                .filter(copy -> !rows.isQuarantined(copy))
+                .forEach(copy -> rows.addGarbage(copy, /* sizeBytes= */ 0, timeMillis));
+    }
+
+    /** Only a log in log buckets has several copies. A transaction must not wait for the epoch record that lists them. */
+    private static List<LogKey> listPossibleCopies(LogKey key, BucketRecord buckets) {
+        Predicate<Integer> isLogBucket = index -> buckets.getRole(index) == BucketRecord.Role.LOG;
+        return isLogBucket.test(key.bucket())
+                ? key.listCopies(
+                        buckets.listInUse().stream().filter(isLogBucket).toList())
+                : List.of(key);
     }
 
     private static void releasePackedExtents(

@@ -101,7 +101,7 @@ final class BatchRewriter {
             }
         }
         unpublished.forEach(transaction::abandonIntent);
-        ChunkReferences.releaseExtents(rows, replaced, context.getTimeMillis());
+        ChunkReferences.releaseExtents(rows, context.store().buckets().getRecord(), replaced, context.getTimeMillis());
     }
 
     /** Keeps the inputs until the end. Each key gets the same content as before, in case its first upload took effect. */

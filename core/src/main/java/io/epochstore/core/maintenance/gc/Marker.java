@@ -124,6 +124,7 @@ public final class Marker {
     }
 
     private int markSegments(MetadataBatch rows, List<Long> segmentIds, int maxRows) {
-        return MarkingBatch.markSegments(rows, segmentIds, maxRows, context.getTimeMillis());
+        return MarkingBatch.markSegments(
+                rows, context.store().buckets().getRecord(), segmentIds, maxRows, context.getTimeMillis());
     }
 }

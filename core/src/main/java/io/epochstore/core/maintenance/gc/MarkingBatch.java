@@ -1,6 +1,7 @@
 package io.epochstore.core.maintenance.gc;
 
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.metadata.ChunkReferences;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataBatch;
@@ -25,13 +26,14 @@ final class MarkingBatch {
     }
 
     /** Removes at most {@code maxRows} extents and writers, and returns how many of {@code segmentIds} it finished. Blocks. */
-    static int markSegments(MetadataBatch rows, List<Long> segmentIds, int maxRows, long timeMillis) {
+    static int markSegments(
+            MetadataBatch rows, BucketRecord buckets, List<Long> segmentIds, int maxRows, long timeMillis) {
         var batch = new MarkingBatch(rows, maxRows);
         int finishedCount = 0;
         while (finishedCount < segmentIds.size() && batch.markSegment(segmentIds.get(finishedCount))) {
             finishedCount++;
         }
-        ChunkReferences.releaseExtents(rows, batch.removedExtents, timeMillis);
+        ChunkReferences.releaseExtents(rows, buckets, batch.removedExtents, timeMillis);
         return finishedCount;
     }
 

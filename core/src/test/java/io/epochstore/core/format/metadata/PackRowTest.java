@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.format.table.TableSettings;
@@ -44,7 +45,7 @@ class PackRowTest {
                                 createPack(key, live).liveExtents());
 
                 List<ExtentRow> released = live.subList(0, 1 + random.nextInt(live.size()));
-                ChunkReferences.releaseExtents(batch, released, 5);
+                ChunkReferences.releaseExtents(batch, BucketRecord.createInitial(1), released, 5);
                 released.clear();
             }
             assertThat(batch.scanPacks()).isEmpty();
@@ -61,10 +62,11 @@ class PackRowTest {
             fixture.flushBatch(checkpoint.getChanges());
             MetadataBatch batch = openBatch(fixture);
 
-            ChunkReferences.releaseExtents(batch, List.of(extents.get(5000)), 5);
+            ChunkReferences.releaseExtents(batch, BucketRecord.createInitial(1), List.of(extents.get(5000)), 5);
 
             assertThat(batch.getChanges().estimateHeapBytes()).isLessThan(500);
-            assertThatThrownBy(() -> ChunkReferences.releaseExtents(batch, List.of(extents.get(5000)), 5))
+            assertThatThrownBy(() -> ChunkReferences.releaseExtents(
+                            batch, BucketRecord.createInitial(1), List.of(extents.get(5000)), 5))
                     .hasMessageContaining("does not list");
         });
     }
