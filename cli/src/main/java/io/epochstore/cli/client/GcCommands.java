@@ -30,7 +30,8 @@ public final class GcCommands {
             long auditEstimatedKeyCount,
             long auditRotationEndTimeMillis,
             int auditRequestCount,
-            long auditRequestKeyCount) {
+            long auditRequestKeyCount,
+            long unreferencedPackBytes) {
         static Backlog of(Route route, ContainerReport report) {
             return new Backlog(
                     route.getContainerId(),
@@ -45,7 +46,8 @@ public final class GcCommands {
                     report.getAuditEstimatedKeyCount(),
                     report.getAuditRotationEndTimeMillis(),
                     report.getAuditRequestCount(),
-                    report.getAuditRequestKeyCount());
+                    report.getAuditRequestKeyCount(),
+                    report.getUnreferencedPackBytes());
         }
 
         List<Object> toRow() {
@@ -59,12 +61,17 @@ public final class GcCommands {
                     markingPending ? "pending" : "done",
                     retentionPaused ? "paused" : "active",
                     auditRotationKeyCount + "/" + auditEstimatedKeyCount,
-                    auditRequestCount == 0 ? "-" : Long.toString(auditRequestKeyCount));
+                    auditRequestCount == 0 ? "-" : Long.toString(auditRequestKeyCount),
+                    unreferencedPackBytes);
         }
     }
 
     record Summary(
-            long garbageChunkCount, long garbageBytes, int unavailableContainerCount, List<Backlog> containers) {}
+            long garbageChunkCount,
+            long garbageBytes,
+            long unreferencedPackBytes,
+            int unavailableContainerCount,
+            List<Backlog> containers) {}
 
     @Command(
             name = "status",
@@ -91,15 +98,20 @@ public final class GcCommands {
         return new Summary(
                 backlogs.stream().mapToLong(Backlog::garbageChunkCount).sum(),
                 backlogs.stream().mapToLong(Backlog::garbageBytes).sum(),
+                backlogs.stream().mapToLong(Backlog::unreferencedPackBytes).sum(),
                 status.topology().getContainerCount() - backlogs.size(),
                 backlogs);
     }
 
     private static String formatSummary(Summary summary) {
         String table = TextTable.formatTable(
-                "CONTAINER NODE CHUNKS MB OLDEST_SECONDS COLLECTED MARKING RETENTION ROTATION_KEYS AUDIT_KEYS",
+                "CONTAINER NODE CHUNKS MB OLDEST_SECONDS COLLECTED MARKING RETENTION ROTATION_KEYS AUDIT_KEYS UNREFERENCED_PACK_BYTES",
                 summary.containers().stream().map(Backlog::toRow));
-        return "%s chunks (%s MB) await deletion\n\n%s"
-                .formatted(summary.garbageChunkCount(), TextTable.formatMegabytes(summary.garbageBytes()), table);
+        return "%s chunks (%s MB) await deletion\n%s unreferenced bytes await the compaction of their packs\n\n%s"
+                .formatted(
+                        summary.garbageChunkCount(),
+                        TextTable.formatMegabytes(summary.garbageBytes()),
+                        summary.unreferencedPackBytes(),
+                        table);
     }
 }

@@ -5,6 +5,7 @@ package io.epochstore.core.api;
  *
  * @param garbageChunks the marked chunks whose deletion is not yet recorded
  * @param collectedChunks the deletions that the store has confirmed in this epoch
+ * @param unreferencedPackBytes the truncated, deleted or compacted extents in packs that other extents keep
  * @param markingPending whether truncated or deleted segments await marking
  * @param retentionPaused whether an operator, a clock disagreement or a damaged pause record has paused retention
  */
@@ -13,6 +14,7 @@ public record GcStatus(
         long garbageBytes,
         long oldestGarbageAgeMillis,
         long collectedChunks,
+        long unreferencedPackBytes,
         boolean markingPending,
         boolean retentionPaused,
         AuditStatus audit) {}

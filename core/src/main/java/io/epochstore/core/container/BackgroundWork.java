@@ -47,7 +47,8 @@ final class BackgroundWork {
         this.truncationGate = new TruncationGate(context, retentionPaused);
         this.retention = new RetentionEnforcer(context, settings, clock, truncationGate);
         this.collector = new Collector(context, settings, node.gcBudget());
-        this.marker = new Marker(context, settings, node.gcBudget(), collector::updateBacklog);
+        this.marker =
+                new Marker(context, settings, node.gcBudget(), collector::updateBacklog, compactor::updateBacklog);
         this.auditor = new Auditor(context, settings);
     }
 
@@ -116,6 +117,7 @@ final class BackgroundWork {
                 garbage.sizeBytes(),
                 garbage.chunkCount() == 0 ? 0 : getAgeMillis(garbage.oldestMarkTimeMillis()),
                 collector.getCollectedCount(),
+                compactor.getBacklog().unreferencedBytes(),
                 marker.hasPendingMarks(),
                 retention.isPaused(),
                 auditor.getStatus());

@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
-import io.epochstore.core.api.GcStatus;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
@@ -277,20 +275,25 @@ class CollectionTest {
                     cluster.append(
                             container, cluster.createSegment(container, "kept").newAppend(1, "kept bytes"));
                     cluster.await(container.checkpointNow());
+                    cluster.sleepMillis(15_000);
+                    assertThat(container.getStatus().backlog().packCount()).isOne();
+                    assertThat(getUnreferencedPackBytes(container)).isZero();
+
                     cluster.await(container.deleteSegment(deleted.segmentId()));
                     cluster.await(container.collectNow());
 
-                    GcStatus status = container.getStatus().backlog().gc();
-                    boolean isStored = isTextStored(cluster, "erased bytes");
-                    KnownBug.expectFailure(
-                            "bug-gc-status-omits-packed-bytes",
-                            () -> assertThat(status.garbageBytes() > 0 || status.markingPending())
-                                    .isEqualTo(isStored));
+                    assertThat(isTextStored(cluster, "erased bytes")).isTrue();
+                    assertThat(getUnreferencedPackBytes(container)).isBetween(12L, 32L);
 
                     cluster.await(container.compactNow());
                     cluster.await(container.collectNow());
                     assertThat(isTextStored(cluster, "erased bytes")).isFalse();
+                    assertThat(getUnreferencedPackBytes(container)).isZero();
                 });
+    }
+
+    private static long getUnreferencedPackBytes(Container container) {
+        return container.getStatus().backlog().gc().unreferencedPackBytes();
     }
 
     private static boolean isTextStored(TestCluster cluster, String text) {

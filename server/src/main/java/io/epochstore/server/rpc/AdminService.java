@@ -237,6 +237,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 .setGarbageBytes(backlog.gc().garbageBytes())
                 .setOldestGarbageAgeMillis(backlog.gc().oldestGarbageAgeMillis())
                 .setCollectedChunkCount(backlog.gc().collectedChunks())
+                .setUnreferencedPackBytes(backlog.gc().unreferencedPackBytes())
                 .setMarkingPending(backlog.gc().markingPending())
                 .setAuditRotationKeyCount(backlog.gc().audit().rotationKeyCount())
                 .setAuditEstimatedKeyCount(backlog.gc().audit().estimatedKeyCount())

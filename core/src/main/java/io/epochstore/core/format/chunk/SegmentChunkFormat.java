@@ -13,9 +13,7 @@ public final class SegmentChunkFormat {
 
     /** Returns the size of the object {@code key} if it holds {@code length} bytes of its segment. */
     public static int computeObjectSize(SegmentChunkKey key, int length) {
-        ChunkExtent extent = ChunkExtent.ofSegmentChunk(key, length);
-        // The cluster id and the checksum have fixed widths, so their values do not affect the size.
-        return extent.getEndPosition() + new ChunkFooter(List.of(extent), 0).encode(new UUID(0, 0)).length;
+        return PackFormat.computeObjectSize(List.of(ChunkExtent.ofSegmentChunk(key, length)));
     }
 
     /**

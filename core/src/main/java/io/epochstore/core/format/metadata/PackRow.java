@@ -1,5 +1,8 @@
 package io.epochstore.core.format.metadata;
 
+import com.google.common.collect.Lists;
+import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.chunk.PackFormat;
 import io.epochstore.core.format.layout.PackKey;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -62,6 +65,14 @@ public record PackRow(
             liveBytes += extent.length;
         }
         return liveBytes;
+    }
+
+    /** Returns the bytes of the extents that were truncated, deleted or compacted. The row must cover all segments. */
+    public int computeUnreferencedBytes() {
+        List<ChunkExtent> extents = Lists.transform(
+                liveExtents,
+                live -> new ChunkExtent(live.segmentId, live.startOffset, live.length, key, /* position= */ 0));
+        return extents.isEmpty() ? sizeBytes : Math.max(0, sizeBytes - PackFormat.computeObjectSize(extents));
     }
 
     public boolean coversSegment(long segmentId) {

@@ -38,7 +38,7 @@ public final class Compactor {
     private final CompactionMemory memory;
     private final CompactionSettings settings;
     private final MaintenanceLoop loop;
-    private volatile CompactionBacklog backlog = new CompactionBacklog(0, 0, 0);
+    private volatile CompactionBacklog backlog = new CompactionBacklog(0, 0, 0, 0);
 
     // Confined to the loop's task.
     private boolean isFirstRound = true;
@@ -89,6 +89,15 @@ public final class Compactor {
 
     public CompactionBacklog getBacklog() {
         return backlog;
+    }
+
+    /** Measures the backlog that {@link #getBacklog} reports. Blocks. */
+    public void updateBacklog() {
+        try {
+            scanPacks(Mode.DUE);
+        } catch (ObjectStoreException | CorruptObjectException _) {
+            // The scan of the next round reports the failure.
+        }
     }
 
     private void compactAllSegments() {
@@ -156,6 +165,7 @@ public final class Compactor {
         }
     }
 
+    @CanIgnoreReturnValue
     private List<PackedSegment> scanPacks(Mode mode) {
         BiPredicate<PackKey, PackRow.LiveExtent> isExcluded = (pack, extent) -> mode == Mode.DUE
                 && context.damage()

@@ -32,11 +32,13 @@ record PackSummary(CompactionBacklog backlog, List<PackedSegment> segments) {
         List<List<PackedSegment>> sparsePacks = new ArrayList<>();
         long packCount = 0;
         long packedBytes = 0;
+        long unreferencedBytes = 0;
         long oldestCreateTimeMillis = Long.MAX_VALUE;
         for (Iterator<PackRow> iterator = packs.iterator(); iterator.hasNext(); packCount++) {
             PackRow pack = iterator.next();
             long liveBytes = pack.getLiveBytes();
             packedBytes += liveBytes;
+            unreferencedBytes += pack.computeUnreferencedBytes();
             oldestCreateTimeMillis = Math.min(oldestCreateTimeMillis, pack.createTimeMillis());
             // A time in the future came from a wrong clock, and must not keep the pack until then.
             long ageMillis = Math.abs(timeMillis - pack.createTimeMillis());
@@ -63,6 +65,7 @@ record PackSummary(CompactionBacklog backlog, List<PackedSegment> segments) {
         }
         List<PackedSegment> segments = new ArrayList<>(segmentsById.values());
         segments.sort(Comparator.comparingLong(PackedSegment::getSegmentId));
-        return new PackSummary(new CompactionBacklog(packCount, packedBytes, oldestCreateTimeMillis), segments);
+        return new PackSummary(
+                new CompactionBacklog(packCount, packedBytes, unreferencedBytes, oldestCreateTimeMillis), segments);
     }
 }

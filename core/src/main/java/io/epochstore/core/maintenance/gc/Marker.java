@@ -24,6 +24,7 @@ public final class Marker {
     private final BatchBudget.Job batches;
     private final MaintenanceLoop loop;
     private final Runnable onMarked;
+    private final Runnable onSweepEnded;
     private volatile boolean pendingMarks = true;
 
     /** The latest log chunk that truncates or deletes a segment. */
@@ -35,8 +36,14 @@ public final class Marker {
     /** Confined to the loop. */
     private long nextSegmentId;
 
-    /** Creates a marker that calls {@code onMarked}, which may block, when a batch is durable. */
-    public Marker(MaintenanceContext context, GcSettings settings, BatchBudget budget, Runnable onMarked) {
+    /** Creates a marker that calls {@code onMarked} when a batch is durable, and {@code onSweepEnded} after the last one. Both may block. */
+    public Marker(
+            MaintenanceContext context,
+            GcSettings settings,
+            BatchBudget budget,
+            Runnable onMarked,
+            Runnable onSweepEnded) {
+        this.onSweepEnded = onSweepEnded;
         this.onMarked = onMarked;
         this.context = context;
         this.settings = settings;
@@ -107,6 +114,7 @@ public final class Marker {
         } else if (fullPage) {
             nextSegmentId = segmentIds.getLast() + 1;
         } else {
+            onSweepEnded.run();
             pendingMarks = false;
         }
         return pendingMarks;
