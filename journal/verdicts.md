@@ -50,7 +50,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | No failover during a bucket fault | [Fixed](bug-no-failover-during-bucket-outage.md) | |
 | Large batch is refused indefinitely | [Open](bug-large-batch-starves.md) | No fix tried. [A similar livelock with renewals](bug-renewal-refuses-waiting-chunk.md) is fixed |
 | One simulated repair never ended | Open | Not tried; its seed is unknown |
-| `flush` and `close` deadlock under a callback's lock | [Open](bug-flush-waits-for-callbacks.md) | Reproduced in a test; no fix tried. Only [composed futures](bug-composed-join-deadlocks.md) are now detected |
+| `flush` and `close` deadlock under a callback's lock | [Fixed](bug-flush-waits-for-callbacks.md) | They detect the deadlock, and then wait only for durability. A callback's [`join` of `allOf`](bug-composed-join-deadlocks.md) stays open |
 | Unavailable container blocks a client's other large appends | [Open](bug-oversized-append-blocks-others.md) | Reproduced in a test; no fix tried |
 | No takeover while ZooKeeper is down | [Open](bug-no-takeover-without-zookeeper.md) | Reproduced in a test; no fix tried |
 | Paused owner delays a takeover by 30 s on MinIO | [Open](bug-minio-lock-delays-takeover.md) | [Two locks no longer add up](bug-minio-locks-add-up.md); one still delays it |

@@ -21,6 +21,7 @@ final class CallbackQueue {
     private final EventLoop loop;
     private final Executor executor;
     private final BackgroundQueue backgroundCallbacks;
+    private final CallbackDeadlockDetector deadlockDetector;
 
     /** One private future for each result of {@link #toCallbackFuture} whose dependent actions have yet to run. */
     private final Set<CompletableFuture<Void>> pendingDeliveries = ConcurrentHashMap.newKeySet();
@@ -37,6 +38,7 @@ final class CallbackQueue {
         this.loop = loop;
         this.executor = executor;
         this.backgroundCallbacks = new BackgroundQueue(executor, loop::nanoTime);
+        this.deadlockDetector = new CallbackDeadlockDetector(loop, this::notifyProgress);
     }
 
     /** Runs {@code callback} on the callback thread, in one batch with the others of this loop task. Loop only. */
@@ -87,9 +89,9 @@ final class CallbackQueue {
         return Thread.currentThread().equals(callbackThread);
     }
 
-    /** Returns whether a callback is blocked in {@link #awaitAppends}. */
+    /** Returns whether a callback is blocked in {@link #awaitAppends}, or needs a lock of a thread that is. Loop only. */
     boolean isWaitingForAppends() {
-        return waitingForAppends;
+        return waitingForAppends || deadlockDetector.isDeadlocked();
     }
 
     /** Runs {@code listener} on the loop once, when the callback thread has made progress or blocks. Loop only. */
@@ -103,7 +105,7 @@ final class CallbackQueue {
     /** Blocks until {@code future} completes, which requires the acknowledgement of appends. */
     void awaitAppends(CompletableFuture<?> future) throws InterruptedException {
         if (!isCallbackThread()) {
-            loop.awaitCompletion(future);
+            deadlockDetector.awaitCompletion(future);
             return;
         }
         waitingForAppends = true;
@@ -115,9 +117,14 @@ final class CallbackQueue {
         }
     }
 
+    /** Blocks until the callback thread completes {@code future}. See {@link CallbackDeadlockDetector#awaitUnlessDeadlocked}. */
+    void awaitUnlessDeadlocked(CompletableFuture<?> future, Duration callbackTimeout) throws InterruptedException {
+        deadlockDetector.awaitUnlessDeadlocked(future, callbackTimeout);
+    }
+
     /**
-     * Blocks until the callbacks of all earlier requests have run, or for {@code timeout}, since a callback may wait for
-     * the caller. Returns at once on the client's own threads.
+     * Blocks until the callbacks of all earlier requests have run, one needs a lock of the caller, or {@code timeout} elapses.
+     * Returns at once on the client's own threads.
      */
     void awaitCallbacks(Duration timeout) throws InterruptedException {
         if (isCallbackThread() || loop.isLoopThread()) {
@@ -134,7 +141,7 @@ final class CallbackQueue {
             waitEnd.complete(null);
         });
         try {
-            loop.awaitCompletion(waitEnd);
+            awaitUnlessDeadlocked(waitEnd, timeout);
         } finally {
             timer.cancel();
         }
@@ -148,6 +155,7 @@ final class CallbackQueue {
 
     private void runCallback(Runnable callback) {
         callbackThread = Thread.currentThread();
+        deadlockDetector.recordCallbackStart();
         try {
             callback.run();
         } catch (Throwable failure) {
@@ -155,6 +163,7 @@ final class CallbackQueue {
         }
         // An interrupt status that one callback leaves set would abort a blocking call of the next.
         boolean unused = Thread.interrupted();
+        deadlockDetector.recordCallbackEnd();
         callbackThread = null;
     }
 }

@@ -95,12 +95,17 @@ final class EventLoop implements Executor {
             awaitCompletion(future);
             return future.join();
         } catch (InterruptedException interrupt) {
-            Thread.currentThread().interrupt();
-            throw new UnavailableException("interrupted while waiting for a response");
+            throw restoreInterrupt();
         } catch (CompletionException failure) {
             Throwables.throwIfUnchecked(requireNonNull(failure.getCause()));
             throw failure;
         }
+    }
+
+    /** Sets the caller's interrupt status again, and returns the exception that ends its wait. */
+    static UnavailableException restoreInterrupt() {
+        Thread.currentThread().interrupt();
+        return new UnavailableException("interrupted while waiting for a response");
     }
 
     private void runTask(Runnable task) {

@@ -115,7 +115,8 @@ public final class SegmentWriter implements AutoCloseable {
 
     /**
      * Blocks until all earlier appends are durable and their futures have completed. The callbacks of the last one may
-     * still be running.
+     * still be running. If a callback needs a lock of the caller, or has run for the request timeout, this method waits only for
+     * durability, and the futures complete later.
      *
      * @throws EpochstoreException the failure of the first append that failed, or {@link OutcomeUnknownException} if the
      *     thread is interrupted
@@ -179,8 +180,13 @@ public final class SegmentWriter implements AutoCloseable {
         synchronized (this) {
             lastSequence = nextSequence - 1;
         }
-        loop.awaitResult(CompletableFuture.allOf()
-                .thenComposeAsync(unused -> session.whenUploadWindowOpens(lastSequence), loop));
+        CompletableFuture<Void> opening =
+                CompletableFuture.allOf().thenComposeAsync(unused -> session.whenUploadWindowOpens(lastSequence), loop);
+        try {
+            loop.getCallbacks().awaitAppends(opening);
+        } catch (InterruptedException interrupt) {
+            throw EventLoop.restoreInterrupt();
+        }
     }
 
     private CompletableFuture<AppendResult> reserveAndSubmit(ByteString payload, long expectedOffset) {

@@ -3,7 +3,6 @@ package io.epochstore.client;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
@@ -13,10 +12,7 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.OpenWriterReply;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -70,11 +66,11 @@ final class WriterSession {
     /** The last append that was submitted before {@link #uploadWindowOpening}. It may still linger in the pipeline. */
     private long uploadSequence;
 
-    @GuardedBy("this")
-    private @Nullable Queue<DeliveryWaiter> deliveryWaiters;
+    /** The last sequence that is acknowledged or has failed. */
+    private final SequenceWatermark resolvedSequence;
 
     /** The last sequence whose result has reached the callback thread. */
-    private volatile long deliveringSequence;
+    private final SequenceWatermark deliveringSequence;
 
     /**
      * The last sequence whose future has completed and run its dependent actions. Only those offsets may be dropped by
@@ -93,7 +89,8 @@ final class WriterSession {
         this.generation = opened.getGeneration();
         this.lastSequenceAtOpen = opened.getLastSequence();
         this.acknowledgedSequence = firstSequence - 1;
-        this.deliveringSequence = firstSequence - 1;
+        this.resolvedSequence = new SequenceWatermark(firstSequence - 1);
+        this.deliveringSequence = new SequenceWatermark(firstSequence - 1);
         this.deliveredSequence = firstSequence - 1;
     }
 
@@ -104,22 +101,26 @@ final class WriterSession {
     }
 
     /**
-     * Blocks until the results up to {@code sequence} are delivered, and throws the first failure. Thread-safe.
+     * Blocks until the appends up to {@code sequence} have results, and throws the first failure. It also waits for their
+     * futures, unless that would deadlock. Thread-safe.
      *
-     * @param lastResult the future of that sequence. Its callbacks are not awaited, since they may need a lock of the caller
+     * @param lastResult the future of that sequence. Its callbacks are not awaited, since they may wait for the caller
      */
     void awaitDelivery(long sequence, CompletableFuture<?> lastResult) {
-        EventLoop loop = pipeline.getLoop();
-        if (loop.getCallbacks().isCallbackThread()) {
-            checkState(deliveringSequence >= sequence || failure != null, "flush would block the callback thread");
+        CallbackQueue callbacks = pipeline.getLoop().getCallbacks();
+        if (callbacks.isCallbackThread()) {
+            checkState(
+                    deliveringSequence.hasReached(sequence) || failure != null,
+                    "flush would block the callback thread");
         } else {
             try {
-                loop.awaitResult(whenDeliveryStarts(sequence));
-            } catch (UnavailableException interrupt) {
-                throw new OutcomeUnknownException(interrupt);
+                callbacks.awaitAppends(resolvedSequence.whenReached(sequence));
+                callbacks.awaitUnlessDeadlocked(deliveringSequence.whenReached(sequence), pipeline.getTimeout());
+            } catch (InterruptedException interrupt) {
+                throw new OutcomeUnknownException(EventLoop.restoreInterrupt());
             }
             // The callback thread's next step completes it. A dependent action could queue behind the application's.
-            while (!lastResult.isDone()) {
+            while (!lastResult.isDone() && deliveringSequence.hasReached(sequence)) {
                 LockSupport.parkNanos(1);
             }
         }
@@ -241,7 +242,7 @@ final class WriterSession {
         windowBytes -= append.sizeBytes;
         acknowledgedSequence = append.sequence;
         resolveAppend(append, () -> {
-            startDelivery(append.sequence);
+            deliveringSequence.advanceTo(append.sequence);
             append.result.complete(new AppendResult(append.sequence, offset));
             deliveredSequence = append.sequence;
         });
@@ -331,7 +332,7 @@ final class WriterSession {
 
     private void rejectAppend(PendingAppend append, EpochstoreException exception) {
         resolveAppend(append, () -> {
-            startDelivery(append.sequence);
+            deliveringSequence.advanceTo(append.sequence);
             append.result.completeExceptionally(exception);
         });
     }
@@ -340,31 +341,8 @@ final class WriterSession {
         pipeline.getBuffer().release(bufferAccount, append.payload.size());
         append.payload = ByteString.EMPTY;
         pipeline.getLoop().getCallbacks().queueCallback(completion);
+        resolvedSequence.advanceTo(append.sequence);
     }
-
-    /** Runs on the callback thread, just before the future of {@code sequence} completes. */
-    private synchronized void startDelivery(long sequence) {
-        deliveringSequence = sequence;
-        while (deliveryWaiters != null
-                && !deliveryWaiters.isEmpty()
-                && deliveryWaiters.element().sequence() <= sequence) {
-            deliveryWaiters.remove().delivery().complete(null);
-        }
-    }
-
-    private synchronized CompletableFuture<Void> whenDeliveryStarts(long sequence) {
-        if (deliveringSequence >= sequence) {
-            return CompletableFuture.allOf();
-        }
-        if (deliveryWaiters == null) {
-            deliveryWaiters = new PriorityQueue<>(1, Comparator.comparingLong(DeliveryWaiter::sequence));
-        }
-        var waiter = new DeliveryWaiter(sequence, new CompletableFuture<>());
-        deliveryWaiters.add(waiter);
-        return waiter.delivery();
-    }
-
-    private record DeliveryWaiter(long sequence, CompletableFuture<Void> delivery) {}
 
     /**
      * Why a writer stopped.

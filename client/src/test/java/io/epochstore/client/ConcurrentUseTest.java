@@ -11,6 +11,7 @@ import io.epochstore.protocol.v1.RemoveWriterResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,22 +85,101 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         callback.join();
     }
 
-    /** The blocked callback stands for one that needs a lock of the caller of {@code flush}. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flushReturnsUnderAMonitorThatAnEarlierCallbackNeeds(boolean refused) throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        List<AppendResult> recorded = Collections.synchronizedList(new ArrayList<>());
+        var callback = writer.append(PAYLOAD).thenAccept(recorded::add);
+        submitAppends(writer, 1);
+        var flush = startBlockingCall(() -> {
+            synchronized (recorded) {
+                try (writer) {
+                    writer.flush();
+                } finally {
+                    client.close();
+                }
+            }
+        });
+        var appends = nodeA.takeAppends(2);
+        appends.get(0).acknowledge(0);
+        assertStillBlocked(flush);
+
+        if (refused) {
+            appends.get(1).refuse(ErrorReason.SEGMENT_SEALED);
+            assertRefused(flush, ErrorReason.SEGMENT_SEALED);
+        } else {
+            appends.get(1).acknowledge(PAYLOAD.size());
+            flush.join();
+        }
+
+        callback.join();
+    }
+
+    @Test
+    void flushUnderALockOfACallbackSendsMoreThanOneWindow() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var lock = new ReentrantLock();
+        List<Long> sequences = Collections.synchronizedList(new ArrayList<>());
+        int windowSize = ProtocolLimits.MAX_UNACKNOWLEDGED_APPENDS;
+        int appendCount = 3 * windowSize;
+        var callbacks = submitAppends(writer, appendCount).stream()
+                .map(result -> result.thenApply(AppendResult::sequence).thenAccept(sequences::add))
+                .toList();
+        var flush = startBlockingCall(() -> runWithLock(lock, writer::flush));
+        // The callbacks depend on the lock only through this thread.
+        var monitorOwner = startBlockingCall(() -> {
+            synchronized (sequences) {
+                runWithLock(lock, () -> {});
+            }
+        });
+
+        for (int index = 0; index < appendCount; index += windowSize) {
+            nodeA.takeAppends(windowSize).forEach(append -> append.acknowledge(0));
+        }
+
+        flush.join();
+        monitorOwner.join();
+        waitUntil(callbacks.get(appendCount - 1)::isDone);
+        assertThat(sequences).hasSize(appendCount).isSorted();
+    }
+
+    @Test
+    void flushWaitsForCallbackThatNeedsALockOfAnotherThread() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var lock = new ReentrantLock();
+        var release = new CompletableFuture<Void>();
+        var lockOwner = startBlockingCall(() -> runWithLock(lock, release::join));
+        var callback = writer.append(PAYLOAD).thenRun(() -> runWithLock(lock, () -> {}));
+        var lastResult = writer.append(PAYLOAD);
+        nodeA.takeAppends(2).forEach(append -> append.acknowledge(0));
+
+        var flush = startBlockingCall(() -> {
+            writer.flush();
+            assertThat(callback).isDone();
+            assertThat(lastResult).isDone();
+        });
+
+        assertStillBlocked(flush);
+        release.complete(null);
+        lockOwner.join();
+        flush.join();
+    }
+
+    /** The JVM reports no owner for what this callback waits for, so only the request timeout ends the wait. */
     @Test
     void flushReturnsWhileCallbackOfEarlierAppendIsBlocked() throws Exception {
+        reconnectClient(createConfig().setRequestTimeout(Duration.ofSeconds(3)));
         SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
         var release = new CompletableFuture<Void>();
         var callback = blockCallbackThread(writer, release);
         submitAppends(writer, 1);
         nodeA.takeAppend().acknowledge(PAYLOAD.size());
 
-        var flush = startBlockingCall(writer::flush);
+        writer.flush();
 
-        KnownBug.expectFailure(
-                "bug-flush-waits-for-callbacks", () -> assertThat(flush).succeedsWithin(Duration.ofSeconds(1)));
         release.complete(null);
         callback.join();
-        flush.join();
     }
 
     @Test
@@ -429,6 +511,19 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         nodeA.takeAppend().acknowledge(0);
         started.join();
         return callback;
+    }
+
+    private static void runWithLock(Lock lock, Runnable action) {
+        lock.lock();
+        try {
+            action.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private static void assertStillBlocked(CompletableFuture<Void> call) {
+        assertThatThrownBy(() -> call.get(300, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
     }
 
     /** Runs {@code call} on a new thread, and returns once it blocks or has ended. */
