@@ -1,11 +1,11 @@
-# After a restore, the audit can delete an earlier epoch's only copy of some bytes (open)
+# After a restore, the audit deleted another epoch's only copy of some bytes
 
 - **Found by** an independent model tester of [the fix for the restored epoch](bug-audit-deletes-restored-copy.md).
 - **Symptom:** a node restarted after the appends, and a compaction ran between the backups of two buckets. About 40 s after `accept-restore`, the automatic
-  audit deleted packs of epoch 1. `repair` then reported 293,573 bytes as lost that those packs had held. The documented order, `repair` first, races with that audit.
-- **Cause:** `OrphanScanner.isRestored` is true only for the epoch directly before a skipped one.
-- **Tried:** quarantining the orphans of every unskipped epoch below any skipped one. The test below then passes. The change was withdrawn for two reasons, both from reading the code:
-  - The audit finds a skipped epoch only by its record. Each page with an old orphan would cost a GET for every later epoch, also in a store that was never restored.
-  - All older orphans would stay until the quarantine is released, and [`repair` can take such chunks for live](bug-repair-restores-discarded-bytes.md) after the loss of a table chunk.
-- **Not built:** recording the last restore in the journal state, which changes the format.
-- **Test:** `RestoreTest.auditKeepsTheUnreferencedChunksOfAnEpochBeforeTheRestoredOne`, an expected failure.
+  audit deleted packs of epoch 1. `repair` then reported 293,573 bytes as lost that those packs had held.
+- **Cause:** the audit quarantined only the chunks of the epoch directly before a skipped one.
+- **Fix:** it quarantines the unreferenced table, pack and segment chunks of every epoch up to the last skipped one.
+- **Sibling:** with older metadata, the only copy can be a compaction's output in a skipped epoch. The audit deleted it, and `repair` ignored it. It now replaces the range of a missing chunk from before the restore.
+- **Withdrawn attempt:** it read every later epoch record for each page, and [`repair` could take the kept chunks for live](bug-repair-restores-discarded-bytes.md). An owner now caches the records' flags, and that bug is fixed.
+- **Cost:** an owner that finds such an orphan reads each later epoch record once, also in a store that was never restored. The chunks of skipped epochs occupy space until `repair --release-quarantine`.
+- **Tests:** `RestoreTest.auditKeepsTheUnreferencedChunksOfAnEpochBeforeTheRestoredOne`, `RestoredStoreRepairTest.chunkOfAnotherEpochReplacesAMissingOneAfterAnAudit`, and the mutant `audit-deletes-restored-chunks`.

@@ -1,14 +1,17 @@
-# `repair` can restore the bytes of a discarded history (open)
+# `repair` restored the bytes of a discarded history
 
 - **Found by** the model author of [the fix for unreferenced copies](bug-repair-ignores-unreferenced-copies.md), and reproduced in a simulated test.
-- **Symptom.** A store is restored from backups of different ages, and a table chunk is lost before the audit. An independent model tester showed that a later loss suffices,
-  if it includes the quarantine rows that the audit wrote for the discarded chunks. After `repair`, a segment has bytes of the discarded
-  history at offsets that no surviving chunk from after the restore holds, such as beyond its end, unless a pack or log chunk holds a later append. The segment is reported only as uncertain.
-- **Cause.** Without its row, a live chunk of the restored epoch cannot be told from one that this epoch wrote after the backup of its journal.
-- **Tried.** A chunk from before a restore is now ignored unless its row may be lost, which fixes the loss of journal records. A chunk from after the restore also takes precedence
-  over it at each offset, and it is ignored if it ends above the start of a later append in a pack or log chunk (`appendsAfterARestoreSupersedeDiscardedBytes`).
-  A segment chunk gives no such bound, since compaction also copies earlier bytes. With only these rules, a real cluster still served discarded bytes,
-  because discarded table chunks supplied their rows. An obsolete table chunk from before a restore is therefore ignored.
-  Ignoring every such data chunk would give up all bytes
-  from before the restore. Not built: recording the restored epoch's highest chunk numbers in the skipped epoch's record.
-- **Test.** `RestoredStoreRepairTest.lossOfTheTablesBeforeAnAuditRestoresNoDiscardedBytes`, an expected failure.
+- **Symptom.** A store was restored from backups of different ages, and a table chunk was lost before the audit. An independent model tester showed that a later loss sufficed,
+  if it included the quarantine rows of the discarded chunks. After `repair`, a segment had bytes of the discarded history beyond its end, and was reported only as uncertain.
+- **Cause.** Without its row, a live chunk of the restored epoch could not be told from one that this epoch wrote after the backup of its journal.
+- **Fix.** The restored journal has an intent for exactly the earlier chunks. The skipped epoch's record no longer marks that journal, and `DiscardedChunks` reads it after the loss of a row.
+  A chunk without an intent neither extends a segment nor shows that one exists. It fills a gap below the known length only if no damaged object follows the restore. It is quarantined, not deleted.
+- **Exception.** Backups of different ages can lack both a table chunk and the inputs of a compaction, and then no object states the restored length. If no operation and no damaged object
+  follows the restore, the repair therefore still copies a whole discarded segment chunk. Its bytes were acknowledged at those offsets, and nothing has reused them.
+- **Earlier attempts.** A chunk from after the restore takes precedence at each offset, a later append bounds the earlier chunks, and an obsolete table chunk from before a restore is ignored.
+  These rules missed a segment without a later append. They remain for the cases under Limits. Ignoring every chunk from before the restore would give up all its bytes.
+- **Rejected.** Recording the highest chunk numbers in the skipped record needs a new field, and up to 4,096 GETs in each takeover. It is also inexact, since intents do not commit in the order of their numbers.
+- **Limits.** The journal is unavailable if an earlier build accepted the restore, if a repair preceded the acceptance, or if the store loses one of its records.
+- **Cost.** Each accepted restore keeps up to 4,096 journal records of each container for good.
+- **Tests.** In `RestoredStoreRepairTest`: `lossOfTheTablesBeforeAnAuditRestoresNoDiscardedBytes`, `lossOfTheTablesAfterAnAuditRestoresNoDiscardedBytes` and
+  `discardedCompactionReplacesPacksWhoseRowsAreLost`. The mutant `collect-restored-journal`.

@@ -81,8 +81,8 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A node overtakes `repair --object` with the next journal key | [Fixed](bug-node-overtakes-repair.md) | |
 | `repair` ignores an unreferenced copy after a restore | [Fixed](bug-repair-ignores-unreferenced-copies.md) | |
 | A restore of one bucket drops a whole epoch | [Fixed](bug-restore-drops-collected-epoch.md) | Unless its journal was partly copied, or none of its chunks survives |
-| After a restore, the audit deletes an earlier epoch's only copy | [Open](bug-audit-deletes-earlier-epoch-copy.md) | A fix was tried |
-| `repair` restores discarded bytes after the loss of a table chunk | [Open](bug-repair-restores-discarded-bytes.md) | Fixed for lost journal records, and for offsets that a later chunk holds |
+| After a restore, the audit deletes an earlier epoch's only copy | [Fixed](bug-audit-deletes-earlier-epoch-copy.md) | |
+| `repair` restores discarded bytes after the loss of a table chunk | [Fixed](bug-repair-restores-discarded-bytes.md) | Unless a repair preceded the acceptance, or the restored journal is lost |
 | `repair` discards the checkpoints of a lost journal tail | [Fixed](bug-repair-discards-lost-journal-tail.md) | If a marker or `--object` shows the loss. Seals all segments if no log chunk survives |
 | `repair` releases a permanent journal slot | [Fixed](bug-repair-frees-first-journal-slot.md) | |
 | RSS can exceed the memory size | Open | Not tried |

@@ -52,7 +52,7 @@ public final class CollectedJournal {
     }
 
     /** A repair writes its chunks without an intent. */
-    private static boolean needsIntent(ChunkKey key) {
+    public static boolean needsIntent(ChunkKey key) {
         return switch (key) {
             case PackKey _ -> true;
             case TableKey table -> table.offset() < Format.MIN_REPAIR_CHUNK_NUMBER;

@@ -104,6 +104,19 @@ public record EpochRecord(
                 end.seals());
     }
 
+    /** Returns this result of {@link #buildSuccessor} without the marks of the journal records up to {@code lastVersion}. */
+    EpochRecord withKeptJournal(JournalState lastVersion) {
+        return new EpochRecord(
+                ownerId,
+                attemptId,
+                previousJournalEnd,
+                previousLogEnd,
+                snapshot.withoutMarks(
+                        lastVersion.getJournalKey(JournalState.FIRST_SLOT + 1),
+                        Math.max(0, lastVersion.offset() - JournalState.FIRST_SLOT)),
+                getPermanentSeals());
+    }
+
     EpochRecord withReservation(long untilMillis) {
         return new EpochRecord(
                 ownerId,
@@ -145,7 +158,7 @@ public record EpochRecord(
 
     /**
      * Returns whether the history that a restore discarded may have used this epoch's keys. The epoch then has no owner,
-     * and no object other than this record may be read.
+     * and its journal and log must not be read.
      */
     public boolean isSkipped() {
         return snapshot.epoch() <= lastSkippedEpoch;
@@ -218,7 +231,20 @@ public record EpochRecord(
         return getPermanentSeals().contains(slot)
                 || (permanentSlots.includesFirstJournalSlot()
                         && slot instanceof JournalKey
-                        && slot.offset() == JournalState.FIRST_SLOT);
+                        && slot.offset() == JournalState.FIRST_SLOT)
+                || (slot instanceof JournalKey && slot.offset() < previousJournalEnd && keepsPreviousJournal());
+    }
+
+    /**
+     * Returns whether the previous journal is permanent, because its intents tell the chunks of a restored history from those of
+     * the discarded one. An earlier build marked that journal.
+     */
+    public boolean keepsPreviousJournal() {
+        return isSkipped()
+                && snapshot.garbage().stream()
+                        .noneMatch(range -> range.firstKey() instanceof JournalKey slot
+                                && slot.epoch() == snapshot.epoch() - 1
+                                && slot.offset() < previousJournalEnd);
     }
 
     /**

@@ -437,6 +437,9 @@ public final class Takeover {
                 ? buildFirstRecord(ownerId)
                 : EpochRecord.buildSuccessor(
                         store, ownerId, generateAttemptId(), previous.state().journal(), previous.end(), timeMillis);
+        if (previous != null && epochRecord.snapshot().epoch() <= lastSkippedEpoch) {
+            epochRecord = epochRecord.withKeptJournal(previous.state().journal());
+        }
         while (epochRecord.snapshot().epoch() <= lastSkippedEpoch) {
             epochRecord.withLastSkippedEpoch(lastSkippedEpoch).create(store);
             JournalState skipped = epochRecord.snapshot();

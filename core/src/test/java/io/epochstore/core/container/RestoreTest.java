@@ -18,7 +18,6 @@ import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Problem;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.simulator.StoreRequest;
 import java.util.List;
@@ -245,9 +244,7 @@ class RestoreTest {
             cluster.await(restored.auditNow(Format.FIRST_EPOCH));
             cluster.await(restored.collectNow());
 
-            KnownBug.expectFailure(
-                    "bug-audit-deletes-earlier-epoch-copy",
-                    () -> assertThat(cluster.getObjects().keySet()).containsAll(packs.keySet()));
+            assertThat(cluster.getObjects().keySet()).containsAll(packs.keySet());
         });
     }
 

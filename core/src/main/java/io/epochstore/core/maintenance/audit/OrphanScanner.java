@@ -15,14 +15,15 @@ import io.epochstore.core.write.checkpoint.Urgency;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Parallel;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,9 @@ final class OrphanScanner {
 
     private final MaintenanceContext context;
     private final ContainerStore store;
+
+    /** Epoch records are immutable, so an owner reads each intact one at most once. */
+    private final Map<Long, Boolean> skippedByEpoch = new ConcurrentHashMap<>();
 
     OrphanScanner(MaintenanceContext context) {
         this.context = context;
@@ -148,28 +152,37 @@ final class OrphanScanner {
     }
 
     /**
-     * Returns the chunks of restored epochs. After backups of different ages, such a chunk may be the only copy of bytes whose
-     * referenced chunk is missing.
+     * Returns the chunks from before a restore. After backups of different ages, such a chunk may be the only copy of bytes whose
+     * referenced chunk is missing: the input of a compaction in any earlier epoch, or its output in a discarded one.
      */
     private Set<ChunkKey> selectRestoredChunks(List<ChunkKey> orphans) {
-        Map<Long, Boolean> restoredByEpoch = new HashMap<>();
-        return orphans.stream()
+        List<ChunkKey> chunks = orphans.stream()
                 .filter(key -> key instanceof TableKey || key instanceof PackKey || key instanceof SegmentChunkKey)
-                .filter(key -> restoredByEpoch.computeIfAbsent(key.epoch(), this::isRestored))
-                .collect(Collectors.toSet());
+                .toList();
+        long lastSkippedEpoch = findLastSkippedEpoch(
+                chunks.stream().mapToLong(ChunkKey::epoch).min().orElse(Long.MAX_VALUE));
+        return chunks.stream().filter(key -> key.epoch() <= lastSkippedEpoch).collect(Collectors.toSet());
     }
 
-    private boolean isRestored(long epoch) {
-        return isSkipped(epoch + 1) && !isSkipped(epoch);
+    /** Returns the highest skipped epoch from {@code minEpoch} on, or 0. */
+    private long findLastSkippedEpoch(long minEpoch) {
+        List<Long> epochs = LongStream.range(
+                        minEpoch, context.host().getDurableVersion().journal().epoch())
+                .boxed()
+                .toList();
+        return context.lookUpInParallel("audit-record", epochs, epoch -> isSkipped(epoch) ? epoch : 0L).stream()
+                .reduce(0L, Math::max);
     }
 
     private boolean isSkipped(long epoch) {
-        return context.host()
-                        .readDurable(version -> epoch < version.journal().epoch()
-                                && !KeyClassifier.isSuccessorRepaired(version.metadata(), store, epoch - 1))
-                && EpochRecord.readUnlessDamaged(store, epoch)
-                        .filter(EpochRecord::isSkipped)
-                        .isPresent();
+        if (!skippedByEpoch.containsKey(epoch)
+                && !context.host()
+                        .readDurable(
+                                version -> KeyClassifier.isSuccessorRepaired(version.metadata(), store, epoch - 1))) {
+            EpochRecord.readUnlessDamaged(store, epoch)
+                    .ifPresent(found -> skippedByEpoch.put(epoch, found.isSkipped()));
+        }
+        return skippedByEpoch.getOrDefault(epoch, false);
     }
 
     /** Marking a backlog again at every audit would make it grow while the collector is behind. */

@@ -28,7 +28,9 @@ record ByteSource(StoredRange range, long startOffset, long endOffset, Role role
         /** Live bytes in a damaged object. It only explains a loss. */
         DAMAGED,
         /** A loss that an earlier repair reported. */
-        LOST
+        LOST,
+        /** One of the {@link DiscardedChunks}. It is copied only where nothing else describes an offset below the length. */
+        DISCARDED
     }
 
     static ByteSource of(StoredRange range, Role role, Optional<TimeIndex> timeIndex) {
@@ -45,7 +47,12 @@ record ByteSource(StoredRange range, long startOffset, long endOffset, Role role
 
     /** Returns whether the repaired segment needs these bytes, as opposed to using them only in place of others. */
     boolean isLive() {
-        return role != Role.FALLBACK && role != Role.SPARE;
+        return role != Role.FALLBACK && provesLength();
+    }
+
+    /** Returns whether the segment has reached the end of {@code range}. */
+    boolean provesLength() {
+        return role != Role.SPARE && role != Role.DISCARDED;
     }
 
     ByteSource withRole(Role newRole) {

@@ -27,6 +27,7 @@ final class Disposal {
     private final TableSalvage tables;
     private final SurvivingRows rows;
     private final Inventory inventory;
+    private final DiscardedChunks discardedChunks;
     private final Set<ChunkKey> unpublishedIntents;
     private final Set<ChunkKey> discardedKeys = new LinkedHashSet<>();
     private final Map<ChunkKey, QuarantineRow> quarantine = new LinkedHashMap<>();
@@ -39,13 +40,15 @@ final class Disposal {
             JournalSalvage journal,
             TableSalvage tables,
             SurvivingRows rows,
-            Inventory inventory) {
+            Inventory inventory,
+            DiscardedChunks discardedChunks) {
 
         this.context = context;
         this.journal = journal;
         this.tables = tables;
         this.rows = rows;
         this.inventory = inventory;
+        this.discardedChunks = discardedChunks;
         unpublishedIntents =
                 journal.findLostKey().isEmpty() ? Set.copyOf(journal.getState().intents()) : Set.of();
         rows.getQuarantine().forEach(row -> quarantine.put(row.key(), row));
@@ -56,6 +59,7 @@ final class Disposal {
         return isMarked(key)
                 || inventory.isAbandoned(key)
                 || unpublishedIntents.contains(key)
+                || (discardedChunks.contains(key) && !discardedChunks.isRetained(key))
                 || quarantine.containsKey(key);
     }
 
@@ -92,9 +96,11 @@ final class Disposal {
         }
     }
 
-    /** Marks {@code key}, whose content is obsolete or has been copied, unless it is damaged or quarantined. */
+    /** Marks {@code key}, whose content is obsolete or has been copied, unless it is damaged, quarantined or of a discarded history. */
     void discardObject(ChunkKey key) {
-        if (!isMarked(key)) {
+        if (discardedChunks.contains(key) && !isQuarantined(key) && !releasedKeys.contains(key)) {
+            quarantineObject(key, "a restore discarded it");
+        } else if (!isMarked(key)) {
             discardedKeys.add(key);
         }
     }

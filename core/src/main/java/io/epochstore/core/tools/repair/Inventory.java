@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -33,21 +34,21 @@ final class Inventory {
     private final Map<ChunkKey, Long> systemChunkSizes = new LinkedHashMap<>();
     private final NavigableMap<Long, BinaryWriter> encodedKeysBySegment = new TreeMap<>();
     private final Set<ChunkKey> abandonedKeys = ConcurrentHashMap.newKeySet();
-    private final RestorePoints restorePoints;
+    private final LongPredicate includesEpoch;
     private boolean complete;
 
-    Inventory(RepairContext context, long latestEpoch, RestorePoints restorePoints) {
-        this.restorePoints = restorePoints;
+    Inventory(RepairContext context, long latestEpoch, LongPredicate includesEpoch) {
+        this.includesEpoch = includesEpoch;
         this.context = context;
         this.latestEpoch = latestEpoch;
     }
 
-    /** Lists all epochs except the skipped ones in parallel, unless that has been done. Blocks. */
+    /** Lists the included epochs in parallel, unless that has been done. Blocks. */
     void listStore() {
         if (!complete) {
             context.forEachInParallel(
                     LongStream.rangeClosed(Format.FIRST_EPOCH, latestEpoch)
-                            .filter(epoch -> !restorePoints.isSkipped(epoch))
+                            .filter(includesEpoch)
                             .boxed()
                             .toList(),
                     this::listEpoch);

@@ -66,6 +66,7 @@ final class Rebuild {
     private final WriterDrafts writers = new WriterDrafts();
     private final SurvivingRows rows;
     private final LogReplay replay;
+    private final DiscardedChunks discardedChunks;
     private final Disposal disposal;
 
     /** Seals {@code fencedEpoch}, and reads its metadata except the extents. */
@@ -77,7 +78,7 @@ final class Rebuild {
         journal = new JournalSalvage(context, fencedEpoch);
         log = new LogSalvage(context, journal);
         restorePoints = new RestorePoints(context, fencedEpoch);
-        inventory = new Inventory(context, fencedEpoch, restorePoints);
+        inventory = new Inventory(context, fencedEpoch, epoch -> !restorePoints.isSkipped(epoch));
         tables = new TableSalvage(context, journal, log, inventory, restorePoints, options.tables());
         writer = new EpochWriter(context, fencedEpoch + 1, options.tables());
         output = writer.newBatch();
@@ -87,7 +88,8 @@ final class Rebuild {
         replay.replayLog(log, rows, journal);
         segments.deleteSupersededSegments();
         segments.distrustAgeLimits();
-        disposal = new Disposal(context, journal, tables, rows, inventory);
+        discardedChunks = new DiscardedChunks(context, restorePoints, tables, log);
+        disposal = new Disposal(context, journal, tables, rows, inventory, discardedChunks);
     }
 
     /**
@@ -133,7 +135,8 @@ final class Rebuild {
     }
 
     private ExtentRebuilder createExtentRebuilder(Set<String> unreliableKeys) {
-        var spareKeys = new Inventory(context, fencedEpoch, restorePoints);
+        // A compaction in a skipped epoch may have written the only copy of restored bytes.
+        var spareKeys = new Inventory(context, fencedEpoch, _ -> true);
         if (!unreliableKeys.isEmpty()
                 || context.getDamage().keySet().stream()
                         .anyMatch(key ->
@@ -145,6 +148,7 @@ final class Rebuild {
                 disposal,
                 log,
                 restorePoints,
+                discardedChunks,
                 new SpareChunks(context, spareKeys),
                 key -> !unreliableKeys.isEmpty() && unreliableKeys.contains(key.format()));
         if (!inventory.isComplete()) {

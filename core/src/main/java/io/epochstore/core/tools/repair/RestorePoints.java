@@ -3,9 +3,13 @@ package io.epochstore.core.tools.repair;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.recovery.EpochRecord;
+import java.util.Collection;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
 /**
@@ -18,12 +22,22 @@ final class RestorePoints {
     /** Also contains the epochs whose record is damaged. */
     private final NavigableSet<Long> possiblySkippedEpochs = new ConcurrentSkipListSet<>();
 
+    private final NavigableMap<Long, EpochRecord> recordsThatKeepJournals = new ConcurrentSkipListMap<>();
+
+    /** The highest superseded epoch whose log may have a chunk. */
+    private final AtomicLong lastLoggedEpoch = new AtomicLong();
+
     /** Reads the epoch records up to {@code latestEpoch}. Blocks. */
     RestorePoints(RepairContext context, long latestEpoch) {
         context.forEachInParallel(
                 LongStream.rangeClosed(Format.FIRST_EPOCH, latestEpoch).boxed().toList(), epoch -> {
-                    Optional<Boolean> skipped = EpochRecord.readUnlessDamaged(context.getStore(), epoch)
-                            .map(EpochRecord::isSkipped);
+                    Optional<EpochRecord> stored = EpochRecord.readUnlessDamaged(context.getStore(), epoch);
+                    stored.filter(EpochRecord::keepsPreviousJournal)
+                            .ifPresent(found -> recordsThatKeepJournals.put(epoch, found));
+                    if (stored.filter(found -> found.previousLogEnd() == 0).isEmpty()) {
+                        lastLoggedEpoch.accumulateAndGet(epoch - 1, Math::max);
+                    }
+                    Optional<Boolean> skipped = stored.map(EpochRecord::isSkipped);
                     if (skipped.orElse(true)) {
                         possiblySkippedEpochs.add(epoch);
                     }
@@ -31,6 +45,15 @@ final class RestorePoints {
                         skippedEpochs.add(epoch);
                     }
                 });
+    }
+
+    Collection<EpochRecord> getRecordsThatKeepJournals() {
+        return recordsThatKeepJournals.values();
+    }
+
+    /** Returns whether a superseded epoch above {@code epoch} may have committed an operation. */
+    boolean hasEndedLogAfter(long epoch) {
+        return lastLoggedEpoch.get() > epoch;
     }
 
     boolean isSkipped(long epoch) {

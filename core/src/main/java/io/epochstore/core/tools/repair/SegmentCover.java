@@ -128,7 +128,7 @@ final class SegmentCover {
                 output.dropSource(source);
                 continue;
             }
-            if (source.role() != Role.SPARE) {
+            if (source.provesLength()) {
                 segment.raiseLength(source.range().getEndOffset());
             }
             distinct.merge(
@@ -144,7 +144,7 @@ final class SegmentCover {
     /** Only a truncation leaves leading bytes without an unmarked source. */
     private void skipTruncatedBytes(long limitOffset) {
         long firstLiveOffset = sources.stream()
-                .filter(source -> source.isLive() && source.endOffset() > offset)
+                .filter(source -> (source.isLive() || source.role() == Role.DISCARDED) && source.endOffset() > offset)
                 .mapToLong(ByteSource::startOffset)
                 .reduce(Math.min(limitOffset, output.findFirstUnknownOffset(segment.getId())), Math::min);
         segment.assumeTruncation(firstLiveOffset);
@@ -187,7 +187,7 @@ final class SegmentCover {
 
     /** Returns whether no row describes {@code source}, and it ends above the start of an append from after a later restore. */
     private boolean isDiscarded(ByteSource source) {
-        return source.role() != Role.SPARE
+        return source.provesLength()
                 && mayBeDiscarded(source)
                 && firstAppendsByEpoch.values().stream()
                         .anyMatch(

@@ -29,6 +29,7 @@ final class SourceResolver {
     private final Disposal disposal;
     private final LogSalvage log;
     private final RestorePoints restorePoints;
+    private final DiscardedChunks discardedChunks;
     private final SpareChunks spareChunks;
     private final Predicate<ChunkKey> isUnreliable;
     private final RangeReader reader;
@@ -40,12 +41,14 @@ final class SourceResolver {
             Disposal disposal,
             LogSalvage log,
             RestorePoints restorePoints,
+            DiscardedChunks discardedChunks,
             SpareChunks spareChunks,
             Predicate<ChunkKey> isUnreliable) {
         this.context = context;
         this.disposal = disposal;
         this.log = log;
         this.restorePoints = restorePoints;
+        this.discardedChunks = discardedChunks;
         this.spareChunks = spareChunks;
         this.isUnreliable = isUnreliable.or(context::isDamaged);
         this.reader =
@@ -150,12 +153,22 @@ final class SourceResolver {
     }
 
     private List<ByteSource> resolveExtent(ChunkExtent extent) {
-        if (restorePoints.precedesRestore(extent.chunk())
-                && (disposal.isDead(extent) || !disposal.mayLackRow(extent))) {
-            return List.of();
+        return findRoleWithoutRow(extent)
+                .map(role -> verifySource(ByteSource.of(new StoredRange.Checkpointed(extent), role, Optional.empty())))
+                .orElse(List.of());
+    }
+
+    private Optional<Role> findRoleWithoutRow(ChunkExtent extent) {
+        ChunkKey key = extent.chunk();
+        if (!restorePoints.precedesRestore(key)) {
+            return Optional.of(classifyExtent(extent));
         }
-        return verifySource(
-                ByteSource.of(new StoredRange.Checkpointed(extent), classifyExtent(extent), Optional.empty()));
+        boolean discarded = discardedChunks.contains(key);
+        if (!disposal.isDead(extent) && disposal.mayLackRow(extent)) {
+            // No row may reference a discarded chunk, since a later repair would not find that reference.
+            return Optional.of(discarded ? Role.RELOCATED : Role.UNMARKED);
+        }
+        return discarded && discardedChunks.canFillGaps(key) ? Optional.of(Role.DISCARDED) : Optional.empty();
     }
 
     private List<ByteSource> resolveSection(SegmentOperations section) {

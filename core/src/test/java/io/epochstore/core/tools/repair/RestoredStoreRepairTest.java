@@ -9,10 +9,14 @@ import io.epochstore.core.api.ListedEpoch;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.tools.fsck.FsckReport;
-import io.epochstore.knownbug.KnownBug;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,11 +102,119 @@ class RestoredStoreRepairTest {
     void lossOfTheTablesBeforeAnAuditRestoresNoDiscardedBytes() {
         RepairTest.runScenario((_, fixture) -> {
             repairTablesAfterRestore(fixture, "######", "");
-            String text = fixture.readText(0, Long.MAX_VALUE);
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
+        });
+    }
 
-            KnownBug.expectFailure(
-                    "bug-repair-restores-discarded-bytes",
-                    () -> assertThat(text).isEqualTo("aaa"));
+    /** The restored journal has snapshots, and the audit's quarantine rows are lost with the tables. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lossOfTheTablesAfterAnAuditRestoresNoDiscardedBytes(boolean compactsDiscardedBytes) {
+        for (var layout : List.of(RepairCluster.Layout.DEFAULT, RepairCluster.Layout.REPLICATED_LOG)) {
+            RepairCluster.runScenario(0, layout, cluster -> {
+                var fixture = new RepairTest.Fixture(cluster);
+                for (int count = 0; count < Format.SNAPSHOT_INTERVAL; count++) {
+                    fixture.appendText("a");
+                    fixture.collectGarbage();
+                }
+                Map<String, byte[]> older = Map.copyOf(cluster.getObjects());
+                fixture.appendText("###");
+                Container original = fixture.owner.container();
+                cluster.await(compactsDiscardedBytes ? original.compactNow() : original.collectNow());
+                restoreStore(fixture, older, Map.copyOf(cluster.getObjects()));
+                cluster.getObjects().putAll(older);
+                acceptRestore(fixture, 1);
+                appendToLaterSegment(fixture);
+                fixture.collectGarbage();
+                fixture.collectGarbage();
+                fixture.owner.process().kill();
+                cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+
+                fixture.repairOnce();
+
+                assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("a".repeat(Format.SNAPSHOT_INTERVAL));
+                fixture.collectGarbage();
+                FsckReport report = cluster.runFsck();
+                assertThat(report.problems()).isEmpty();
+                assertThat(report.quarantine()).anyMatch(object -> isDataChunk(object.key()));
+            });
+        }
+    }
+
+    /** The backups lack the table chunks that describe the packs, and have only the output of their compaction. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void discardedCompactionReplacesPacksWhoseRowsAreLost(boolean appendsAfterRestore) {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            if (appendsAfterRestore) {
+                fixture.appendText("######");
+            }
+            cluster.await(fixture.owner.container().compactNow());
+            fixture.collectGarbage();
+            restoreStore(fixture, older, Map.copyOf(cluster.getObjects()));
+            cluster.store.setFaultInjector(request -> request.operation() == StoreRequest.Operation.CREATE
+                            && request.key().contains("/E3/table/")
+                    ? new StoreFault.Hold(new CompletableFuture<>())
+                    : new StoreFault.None());
+            acceptRestore(fixture, 1);
+            if (appendsAfterRestore) {
+                fixture.writer.lastSequence--;
+                fixture.appendText("bbb");
+            }
+            fixture.owner.process().kill();
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+
+            assertThat(fixture.repairOnce().lostRanges()).isEmpty();
+
+            assertThat(fixture.getInfo().startOffset()).isZero();
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo(appendsAfterRestore ? "aaabbb" : "aaa");
+        });
+    }
+
+    /** A later epoch compacts the pack. With the older metadata, that epoch is skipped. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void chunkOfAnotherEpochReplacesAMissingOneAfterAnAudit(boolean hasOlderMetadata) {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            fixture.replaceOwner();
+            if (hasOlderMetadata) {
+                fixture.appendText("###");
+            }
+            cluster.await(fixture.owner.container().compactNow());
+            fixture.collectGarbage();
+            Map<String, byte[]> newer = Map.copyOf(cluster.getObjects());
+            restoreStore(fixture, hasOlderMetadata ? older : newer, hasOlderMetadata ? newer : older);
+            acceptRestore(fixture, 2);
+            fixture.collectGarbage();
+            fixture.collectGarbage();
+            fixture.owner.process().kill();
+
+            assertThat(fixture.repairOnce().lostRanges()).isEmpty();
+
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
+        });
+    }
+
+    @Test
+    void discardedChunkReplacesNoLaterBytesIfTheSkippedRecordIsDamaged() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            restoreStore(fixture, older, appendAndBackUp(fixture, "###"));
+            acceptRestore(fixture, 1);
+            fixture.writer.lastSequence--;
+            fixture.appendText("bbb");
+            cluster.await(fixture.owner.container().collectNow());
+            fixture.owner.process().kill();
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/E3/pack/"));
+            fixture.damageObject("c3/epoch/E2", InjectedDamage.Kind.FLIP_LAST_BYTE);
+
+            assertThat(cluster.runRepair())
+                    .flatExtracting(RepairReport::lostRanges)
+                    .singleElement()
+                    .returns(3L, FsckReport.LostRange::startOffset)
+                    .returns(6L, FsckReport.LostRange::endOffset);
         });
     }
 
@@ -116,7 +228,17 @@ class RestoredStoreRepairTest {
         if (!laterText.isEmpty()) {
             fixture.appendText(laterText);
         }
-        // The extents of a later segment widen the lost key range beyond the end of this one.
+        appendToLaterSegment(fixture);
+        fixture.owner.process().kill();
+        fixture.cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+        fixture.cluster
+                .getObjects()
+                .putAll(Maps.filterKeys(newer, key -> key.contains("/table/") && !older.containsKey(key)));
+        fixture.repairOnce();
+    }
+
+    /** The extents of a later segment widen the lost key range beyond the end of the first. */
+    private static void appendToLaterSegment(RepairTest.Fixture fixture) {
         Container container = fixture.owner.container();
         long laterId = fixture.cluster
                 .await(container.createSegment("later", RetentionPolicy.KEEP_ALL, 0))
@@ -125,12 +247,6 @@ class RestoredStoreRepairTest {
         long generation = fixture.cluster.openWriter(container, writer.key).generation();
         fixture.cluster.await(RepairCluster.startAppend(container, writer.newAppend(generation, 1, "x")));
         fixture.cluster.await(container.collectNow());
-        fixture.owner.process().kill();
-        fixture.cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
-        fixture.cluster
-                .getObjects()
-                .putAll(Maps.filterKeys(newer, key -> key.contains("/table/") && !older.containsKey(key)));
-        fixture.repairOnce();
     }
 
     private static Map<String, byte[]> appendAndBackUp(RepairTest.Fixture fixture, String text) {
