@@ -45,7 +45,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Calls exceed 30 s after a restart of all nodes | [Partly open](bug-restart-delays-add-up.md) | Each paused node costs 7 s instead of 12 s. The slow calls after successive crashes spanned two restarts of all nodes |
 | One damaged table block stops all mutations of a container | [Open](bug-damaged-block-stops-mutations.md) | Appending without the counters only postponed it, and is unsafe |
 | Node that alone gets wrong reads keeps its containers | [Partly open](bug-node-with-wrong-reads-keeps-container.md) | Fixed for 404s and corrupt bytes |
-| Temporary 404s fail reads and end a starting node | Partly open | [Fixed](bug-starting-node-exits.md) for the start and for reads of a served container, [open](bug-wrong-404s-fail-reads.md) for reads during a takeover |
+| Temporary 404s fail reads and end a starting node | Fixed | For [the start](bug-starting-node-exits.md) and for [requests](bug-wrong-404s-fail-reads.md) |
 | Bucket outage stops containers and their takeovers | Partly open | [Fixed](bug-epoch-probes-wait-for-other-buckets.md) for containers with nothing in it, otherwise [open](bug-bucket-outage-stops-takeovers.md) |
 | No failover during a bucket fault | [Fixed](bug-no-failover-during-bucket-outage.md) | |
 | Large batch is refused indefinitely | [Open](bug-large-batch-starves.md) | No fix tried. [A similar livelock with renewals](bug-renewal-refuses-waiting-chunk.md) is fixed |

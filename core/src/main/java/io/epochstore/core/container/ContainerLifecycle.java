@@ -20,6 +20,7 @@ import io.epochstore.core.write.command.Command;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.SerialExecutor;
+import io.epochstore.runtime.TaskScope;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -84,6 +85,11 @@ final class ContainerLifecycle {
     private final long loadBytesPerSecond;
     private final SerialExecutor executor;
     private final InstanceResources instance;
+
+    /** Runs the listings of {@code takeoverAbsences}, which may outlast an attempt. */
+    private final TaskScope verificationTasks;
+
+    private final AbsenceVerifier takeoverAbsences;
     private final Queue<Request> queued = new ArrayDeque<>();
     private final CompletableFuture<ContainerStatus> opened = new CompletableFuture<>();
     private final CompletableFuture<TakeoverHint> handedOff = new CompletableFuture<>();
@@ -98,6 +104,7 @@ final class ContainerLifecycle {
     private boolean renewalStarted;
     private @Nullable HandoffGrant issuedGrant;
     private volatile boolean retentionPaused;
+    private volatile List<String> absentKeysOfFailedClaim = List.of();
 
     // Written on the executor, and read by getStatus.
     private volatile Phase phase = Phase.NEW;
@@ -117,6 +124,9 @@ final class ContainerLifecycle {
                 node.environment().clock());
         instance = new InstanceResources(account, new LoadCounters(), this::submitCommand, () -> retentionPaused);
         transition = new EpochTransition(node, containerId, loadBytesPerSecond);
+        verificationTasks = new TaskScope(node.environment().scheduler());
+        takeoverAbsences = new AbsenceVerifier(
+                node.buckets(), node.environment().withScheduler(verificationTasks), _ -> absentKeysOfFailedClaim);
         refusal = new ContainerException(
                 ErrorCode.NOT_OWNER, "node " + node.nodeId() + " has ended its epoch of container " + containerId);
     }
@@ -316,11 +326,19 @@ final class ContainerLifecycle {
                         return;
                     }
                     if (cause instanceof CorruptObjectException damage && phase != Phase.TERMINATED) {
-                        retryClaimLater(hint, damage);
+                        verifyDamage(hint, damage);
                     } else {
                         terminateAfterFailure(cause);
                     }
                 });
+    }
+
+    private void verifyDamage(TakeoverHint hint, CorruptObjectException damage) {
+        absentKeysOfFailedClaim = transition.getScope().getAbsenceTracker().getAbsentKeys();
+        replaceTransition();
+        continueAfter(
+                verificationTasks.fork("verify-damage", () -> takeoverAbsences.verifyFailure(damage)),
+                verified -> retryClaimLater(hint, verified));
     }
 
     private void retryClaimLater(TakeoverHint hint, CorruptObjectException damage) {
@@ -334,7 +352,6 @@ final class ContainerLifecycle {
         blockedTakeover = new BlockedTakeover(
                 damage, previous == null ? node.environment().clock().nanoTime() : previous.startNanos());
         phase = Phase.DAMAGED;
-        replaceTransition();
         dispatchQueued();
         executor.schedule(DAMAGED_RETRY_DELAY, () -> {
             if (phase == Phase.DAMAGED) {
@@ -374,7 +391,10 @@ final class ContainerLifecycle {
                 node.environment().scheduler(),
                 scope.getStore(),
                 scope.getDamage(),
-                new AbsenceVerifier(scope.getStore().buckets(), scope.getEnvironment()),
+                new AbsenceVerifier(
+                        scope.getStore().buckets(),
+                        scope.getEnvironment(),
+                        scope.getAbsenceTracker()::findAbsentCopies),
                 claim.journal(),
                 executor,
                 node.allocator(),
@@ -512,6 +532,7 @@ final class ContainerLifecycle {
         }
         try {
             transition.getScope().cancel();
+            verificationTasks.cancel();
             closeOwner();
             dispatchQueued();
         } finally {

@@ -130,7 +130,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         Optional<CorruptObjectException> damage =
                 needsPublication() ? publisher.findBlockingDamage() : Optional.empty();
         if (damage.isPresent()) {
-            command.fail(context.damage().toMutationError(damage.get()));
+            command.fail(context.damage().toMutationError(context.absences().verifyWithoutWaiting(damage.get())));
         } else {
             commands.submitCommand(command);
         }

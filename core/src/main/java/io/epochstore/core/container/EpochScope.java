@@ -29,6 +29,7 @@ final class EpochScope {
     private final Environment environment;
     private final BucketSessions sessions;
     private final DamageRegistry damage;
+    private final AbsenceTracker objects;
     private final ContainerStore store;
     private final TableStore tableStore;
     private final TakeoverBudget.Account takeoverAccount;
@@ -40,7 +41,7 @@ final class EpochScope {
         environment = node.environment().withScheduler(tasks);
         sessions = new BucketSessions(node.schedulers(), RetryPolicy.UNLIMITED);
         damage = new DamageRegistry(containerId, environment.clock());
-        var objects = new BucketRouter(node.buckets(), sessions::getSession, tasks);
+        objects = new AbsenceTracker(new BucketRouter(node.buckets(), sessions::getSession, tasks));
         store = new ContainerStore(
                 new OwnerObjectStore(
                         objects, key -> sessions.getSession(node.buckets().locate(key))),
@@ -63,6 +64,10 @@ final class EpochScope {
 
     ContainerStore getStore() {
         return store;
+    }
+
+    AbsenceTracker getAbsenceTracker() {
+        return objects;
     }
 
     Takeover getTakeover() {

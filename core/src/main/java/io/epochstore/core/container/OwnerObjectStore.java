@@ -10,7 +10,6 @@ import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ObjectContent;
-import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Scheduler;
@@ -31,10 +30,12 @@ final class OwnerObjectStore extends ForwardingObjectStore {
 
     private static final int ROUND_COUNT = 3;
 
+    private final AbsenceTracker absences;
     private final Function<String, StoreSession> sessionForKey;
 
-    OwnerObjectStore(ObjectStore delegate, Function<String, StoreSession> sessionForKey) {
+    OwnerObjectStore(AbsenceTracker delegate, Function<String, StoreSession> sessionForKey) {
         super(delegate);
+        absences = delegate;
         this.sessionForKey = sessionForKey;
     }
 
@@ -64,7 +65,9 @@ final class OwnerObjectStore extends ForwardingObjectStore {
         StoreSession session = sessionForKey.apply(key);
         for (int round = 1; ; round++) {
             try {
-                return session.read(key, range, ATTEMPTS_PER_ROUND);
+                Optional<ObjectContent> content = session.read(key, range, ATTEMPTS_PER_ROUND);
+                absences.recordAnswer(key, content.isPresent());
+                return content;
             } catch (ObjectStoreException failure) {
                 if (!failure.isRetryable()) {
                     throw failure;

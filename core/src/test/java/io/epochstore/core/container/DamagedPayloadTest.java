@@ -12,7 +12,6 @@ import io.epochstore.core.api.Damage.DamagedRange;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.maintenance.compaction.CompactionSettings;
-import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -82,7 +81,7 @@ class DamagedPayloadTest {
         runScenario(cluster -> {
             InheritedLog log = InheritedLog.writeLog(cluster);
             Container container = cluster.openContainer("b");
-            cluster.injectFault(request -> request.key().equals(log.key()), new StoreFault.ReportAbsent());
+            byte[] content = cluster.getObjects().remove(log.key());
             cluster.await(container.deleteSegment(log.affected().segmentId()));
             runMaintenance(cluster, container, /* retainsDamage= */ true);
             assertReadFails(
@@ -91,7 +90,7 @@ class DamagedPayloadTest {
                     log.key() + " is missing",
                     "[0, 5)");
 
-            cluster.clearFaults();
+            cluster.getObjects().put(log.key(), content);
             assertThat(cluster.readAll(container, log.unrelated())).isEqualTo("other");
             runMaintenance(cluster, container, /* retainsDamage= */ false);
             assertReleased(cluster, container, log.key());

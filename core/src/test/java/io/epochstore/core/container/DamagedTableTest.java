@@ -14,15 +14,20 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.knownbug.KnownBug;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +95,41 @@ class DamagedTableTest {
                     .isGreaterThan(SEGMENT_COUNT * 3 / 4);
             assertThat(container.getStatus().isDamaged()).isTrue();
             assertServesEpoch(container, 2);
+        });
+    }
+
+    @Test
+    void blockedPublicationEndsAWriterOnlyIfAListingConfirmsTheLoss() {
+        // The writer's rows stay cached, so only merges read the tables.
+        runScenario(ContainerConfig.DEFAULT.withTable(TableFixture.SMALL_SETTINGS), 1, cluster -> {
+            Writer writer = writeSegments(cluster, SEGMENT_COUNT).getFirst();
+            Container container = cluster.openContainer("b");
+            cluster.append(container, writer.newAppend(2, "x"));
+            cluster.await(container.checkpointNow());
+            cluster.injectFault(
+                    request -> request.operation() == StoreRequest.Operation.READ
+                            && request.key().contains("/table/"),
+                    new StoreFault.ReportAbsent());
+            var sequence = new AtomicLong(2);
+            assertThatThrownBy(() -> {
+                        while (sequence.get() < 1000) {
+                            cluster.append(container, writer.newAppend(sequence.incrementAndGet(), "x"));
+                            cluster.sleepMillis(16_000);
+                        }
+                    })
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+            cluster.sleepMillis(120_000);
+            Supplier<CompletableFuture<Long>> resend =
+                    () -> cluster.startAppend(container, writer.newAppend(sequence.get(), "x"));
+            cluster.assertFailure(ErrorCode.UNAVAILABLE, resend.get());
+            cluster.sleepMillis(1000);
+            cluster.assertFailure(ErrorCode.UNAVAILABLE, resend.get());
+
+            cluster.findKeys("/table/").forEach(cluster.getObjects()::remove);
+            cluster.sleepMillis(11_000);
+            var _ = resend.get();
+            cluster.sleepMillis(1000);
+            cluster.assertFailure(ErrorCode.DATA_CORRUPTED, resend.get());
         });
     }
 

@@ -17,10 +17,13 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults of the store that outlast the retries of a request. */
 class PersistentStoreFaultTest {
@@ -241,29 +244,62 @@ class PersistentStoreFaultTest {
                 });
     }
 
-    @Test
-    void queryOutlastsWrongAbsencesDuringATakeover() {
+    @ParameterizedTest
+    @ValueSource(strings = {"/epoch/", "/journal/", "/log/"})
+    void requestsOutlastWrongAbsencesDuringATakeover(String keyPart) {
         TestCluster.runScenario(
                 ContainerConfig.DEFAULT,
                 /* seedCount= */ 1,
                 cluster -> {
                     Container first = cluster.openContainer("a");
                     Writer writer = storeSegmentChunk(cluster, first, "x");
-                    String key =
-                            "c3/E1/journal/O" + (cluster.await(first.handOff()).journalOffset() - 1);
-                    cluster.injectFault(
-                            request -> request.operation() == StoreRequest.Operation.READ
-                                    && request.key().equals(key),
-                            new StoreFault.ReportAbsent());
+                    cluster.append(first, writer.newAppend(2, "y"));
+                    TakeoverHint hint = cluster.await(first.handOff());
+                    hideFromGets(cluster, keyPart);
                     Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
-                    var takeover = second.open(TakeoverHint.NONE);
-                    cluster.sleepMillis(30_000);
+                    var takeover = second.open(hint);
 
-                    var query = second.getSegmentInfo(writer.segmentId());
-                    KnownBug.expectFailure(
-                            "bug-wrong-404s-fail-reads", () -> cluster.assertFailure(ErrorCode.UNAVAILABLE, query));
+                    cluster.assertFailure(ErrorCode.UNAVAILABLE, second.getSegmentInfo(writer.segmentId()));
+                    cluster.sleepMillis(120_000);
+                    cluster.assertFailure(ErrorCode.UNAVAILABLE, second.getSegmentInfo(writer.segmentId()));
+                    cluster.assertFailure(ErrorCode.UNAVAILABLE, second.sealSegment(writer.segmentId()));
+
                     cluster.clearFaults();
                     cluster.await(takeover);
+                    assertThat(cluster.readAll(second, writer)).isEqualTo("xy");
+                });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void inheritedLogIsCorruptedOnlyIfNoCopyIsListed(int logBucketCount) {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    var _ = cluster.useBuckets(1, logBucketCount);
+                    Container first = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(first, "truck");
+                    cluster.append(first, writer.newAppend(1, "x"));
+                    String slot = "/E1/log/O" + (first.getStatus().hint().logOffset() - 1);
+                    first.close();
+                    Container second = cluster.openContainer("b");
+                    hideFromGets(cluster, slot);
+                    List<String> copies = cluster.findKeys(slot);
+                    copies.subList(0, copies.size() - 1).forEach(cluster.getObjects()::remove);
+
+                    cluster.assertFailure(ErrorCode.UNAVAILABLE, startRead(cluster, second, writer));
+                    cluster.await(second.checkpointNow());
+                    cluster.sleepMillis(11_000);
+                    cluster.assertFailure(ErrorCode.UNAVAILABLE, startRead(cluster, second, writer));
+
+                    byte[] content = cluster.getObjects().remove(copies.getLast());
+                    cluster.sleepMillis(11_000);
+                    cluster.assertFailure(ErrorCode.DATA_CORRUPTED, startRead(cluster, second, writer));
+
+                    cluster.getObjects().put(copies.getLast(), content);
+                    cluster.clearFaults();
+                    assertThat(cluster.readAll(second, writer)).isEqualTo("x");
                 });
     }
 
@@ -353,6 +389,13 @@ class PersistentStoreFaultTest {
 
     private static CompletableFuture<String> startRead(TestCluster cluster, Container container, Writer writer) {
         return cluster.environment.scheduler().fork("read", () -> cluster.readAll(container, writer));
+    }
+
+    private static void hideFromGets(TestCluster cluster, String keyPart) {
+        cluster.injectFault(
+                request -> request.operation() == StoreRequest.Operation.READ
+                        && request.key().contains(keyPart),
+                new StoreFault.ReportAbsent());
     }
 
     private static boolean isSegmentChunkRead(StoreRequest request) {

@@ -1,7 +1,11 @@
 package io.epochstore.core.state.epoch;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -10,9 +14,15 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,23 +37,43 @@ public final class AbsenceVerifier {
 
     private final BucketDirectory buckets;
     private final Environment environment;
+    private final Function<String, List<String>> absentKeysForFailure;
 
     @GuardedBy("this")
     private final Map<String, CompletableFuture<Result>> resultsByKey = new HashMap<>();
 
+    private record Listing(int bucketIndex, String prefix) {}
+
     private record Result(Optional<String> retryReason, long endNanos) {}
 
-    public AbsenceVerifier(BucketDirectory buckets, Environment environment) {
+    /** {@code absentKeysForFailure} maps the key of a failure to the keys whose 404s may have caused it. */
+    public AbsenceVerifier(
+            BucketDirectory buckets, Environment environment, Function<String, List<String>> absentKeysForFailure) {
         this.buckets = buckets;
         this.environment = environment;
+        this.absentKeysForFailure = absentKeysForFailure;
     }
 
-    /** Returns why {@code key}, whose GETs found nothing, may still exist, or empty if it is lost. Blocks. */
-    Optional<String> findRetryReason(String key) {
-        CompletableFuture<Result> result = getOrStartListing(key);
-        return result != null && environment.scheduler().awaitCompletion(result, WAIT_TIMEOUT)
+    /** Returns {@code failure}, as a retryable one if it is an absence that no listing confirms. Blocks. */
+    public CorruptObjectException verifyFailure(CorruptObjectException failure) {
+        return applyResult(failure, result -> environment.scheduler().awaitCompletion(result, WAIT_TIMEOUT));
+    }
+
+    /** Like {@link #verifyFailure}, but only a later call gets the result of a listing that this one starts. */
+    public CorruptObjectException verifyWithoutWaiting(CorruptObjectException failure) {
+        return applyResult(failure, result -> result.state() == Future.State.SUCCESS);
+    }
+
+    private CorruptObjectException applyResult(
+            CorruptObjectException failure, Predicate<CompletableFuture<Result>> isAvailable) {
+        if (!failure.isMissing() || failure.isRetryable()) {
+            return failure;
+        }
+        CompletableFuture<Result> result = getOrStartListing(failure.getKey());
+        Optional<String> retryReason = result != null && isAvailable.test(result)
                 ? Futures.getCompleted(result).retryReason()
                 : Optional.of(PENDING_REASON);
+        return retryReason.map(failure::toRetryableAbsence).orElse(failure);
     }
 
     /** Returns null if {@link #MAX_CONCURRENT_LISTINGS} are running for other keys. */
@@ -71,27 +101,34 @@ public final class AbsenceVerifier {
                 || environment.clock().nanoTime() - Futures.getCompleted(result).endNanos() > RESULT_LIFETIME.toNanos();
     }
 
-    /** Lists only the bucket of {@code key}, since another one may be down. */
-    private Optional<String> verifyAbsence(String key) {
-        int bucketIndex = buckets.locate(key);
-        if (!buckets.getListedBuckets().contains(bucketIndex)) {
-            return Optional.empty();
-        }
-        ObjectStore bucket = buckets.getBucket(bucketIndex);
+    /** Lists only the buckets that answered 404, since another one may be down. */
+    private Optional<String> verifyAbsence(String failedKey) {
+        Map<Listing, Set<String>> keysByListing = absentKeysForFailure.apply(failedKey).stream()
+                .filter(key -> buckets.getListedBuckets().contains(buckets.locate(key)))
+                .collect(groupingBy(
+                        key -> new Listing(buckets.locate(key), key.substring(0, key.lastIndexOf('/') + 1)),
+                        LinkedHashMap::new,
+                        toSet()));
         try {
-            // The GET detects a fault that also affected the listing, and has ended since.
-            return isListed(bucket, key) || callWithRetries(() -> bucket.exists(key))
-                    ? Optional.of("the store answered 404 although the object exists")
+            return keysByListing.entrySet().stream()
+                            .anyMatch(entry -> containsAny(entry.getKey(), entry.getValue(), failedKey))
+                    ? Optional.of("the store answered 404 for an object that exists")
                     : Optional.empty();
         } catch (ObjectStoreException failure) {
             return Optional.of(PENDING_REASON + ": " + failure.getMessage());
         }
     }
 
-    private boolean isListed(ObjectStore bucket, String key) {
-        String prefix = key.substring(0, key.lastIndexOf('/') + 1);
+    private boolean containsAny(Listing listing, Set<String> keys, String failedKey) {
+        ObjectStore bucket = buckets.getBucket(listing.bucketIndex());
+        // The GET detects a fault that also affected the listing, and has ended since.
+        return isAnyListed(bucket, listing.prefix(), keys)
+                || (keys.contains(failedKey) && callWithRetries(() -> bucket.exists(failedKey)));
+    }
+
+    private boolean isAnyListed(ObjectStore bucket, String prefix, Set<String> keys) {
         ListPage page = callWithRetries(() -> bucket.list(prefix, null));
-        while (page.objects().stream().noneMatch(entry -> entry.key().equals(key))) {
+        while (page.objects().stream().noneMatch(entry -> keys.contains(entry.key()))) {
             String cursor = page.nextCursor();
             if (cursor == null) {
                 return false;

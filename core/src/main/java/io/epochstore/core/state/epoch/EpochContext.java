@@ -102,19 +102,8 @@ public record EpochContext(
         try {
             return store.rereadAsOwner(epoch(), read);
         } catch (CorruptObjectException failure) {
-            if (!failure.isMissing() || failure.isRetryable() || isCheckpointedLog(failure.getKey())) {
-                throw failure;
-            }
-            throw absences.findRetryReason(failure.getKey())
-                    .map(failure::toRetryableAbsence)
-                    .orElse(failure);
+            throw absences.verifyFailure(failure);
         }
-    }
-
-    /** Only a damaged extent references such a chunk. It is missing once a majority of its copies is, even if {@code key} exists. */
-    private boolean isCheckpointedLog(String key) {
-        return ChunkKey.parse(key).orElse(null) instanceof LogKey chunk
-                && !journal.getState().isLiveLog(chunk);
     }
 
     /**
