@@ -7,7 +7,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An operation that follows its destination: it has at most one attempt in progress, repeats it with backoff after a
+ * An operation that follows its destination: it has at most one current attempt, repeats it with backoff after a
  * retryable error, and restarts it at once when the destination changes. Confined to the event loop.
  */
 abstract class RoutedOperation implements CallDispatcher.PendingWork {
@@ -31,7 +31,7 @@ abstract class RoutedOperation implements CallDispatcher.PendingWork {
 
     abstract void startAttempt(String address);
 
-    /** Cancels the attempt, which must report nothing afterwards. Does nothing if it has already ended. */
+    /** Cancels or abandons the attempt, which must report no error afterwards. Does nothing if it has already ended. */
     abstract void cancelAttempt();
 
     /** Reports the failure that finished the operation. */

@@ -5,16 +5,22 @@ import static java.util.Objects.requireNonNull;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One unary request with its retries. */
-final class UnaryOperation<Q, R> extends RoutedOperation implements NodeCall.Handler<R> {
+final class UnaryOperation<Q, R> extends RoutedOperation {
     private final UnaryMethod<Q, R> method;
 
     private final CompletableFuture<R> result = new CompletableFuture<>();
-    private @Nullable NodeCall<Q, R> call;
+
+    /** Attempts at previous destinations that have no reply yet. Their refusal would permit another version. */
+    private final List<Attempt> supersededAttempts = new ArrayList<>();
+
+    private @Nullable Attempt attempt;
     private boolean possiblyApplied;
     private Q request;
     private boolean versionReceived;
@@ -51,42 +57,29 @@ final class UnaryOperation<Q, R> extends RoutedOperation implements NodeCall.Han
 
     @Override
     void startAttempt(String address) {
-        call = dispatcher.startCall(address, method.descriptor(), this);
-        call.requestResponses(1);
-        call.sendLast(request);
+        attempt = new Attempt(address);
     }
 
     @Override
     void cancelAttempt() {
-        if (call != null) {
-            call.cancel();
-            call = null;
+        if (attempt != null) {
+            supersededAttempts.add(attempt);
+            attempt = null;
+        }
+        VersionCheck<Q> check = method.versionCheck();
+        boolean replyNeeded = !isFinished() && versionReceived && check != null && check.overwrites();
+        if (!replyNeeded && !supersededAttempts.isEmpty()) {
+            supersededAttempts.forEach(superseded -> superseded.call.cancel());
+            supersededAttempts.clear();
             recordAmbiguousAttempt();
         }
     }
 
-    @Override
-    public void onResponse(R response) {
-        requireNonNull(call).detach();
-        ErrorDetail error = method.errorGetter().apply(response);
-        if (error.equals(ErrorDetail.getDefaultInstance())) {
-            finish();
-            result.complete(response);
-        } else {
-            onClose(error);
-        }
-    }
-
-    @Override
-    public void onClose(ErrorDetail error) {
-        call = null;
-        if (Errors.isAmbiguous(error)) {
-            recordAmbiguousAttempt();
-        }
+    private void retryOrFail(ErrorDetail error) {
         VersionCheck<Q> check = method.versionCheck();
         if (error.getReason() == ErrorReason.VERSION_MISMATCH
                 && check != null
-                && !(check.overwrites() && possiblyApplied)) {
+                && !(check.overwrites() && (possiblyApplied || !supersededAttempts.isEmpty()))) {
             request = check.versionSetter().apply(request, error.getCurrentVersion());
             versionReceived = true;
             restartAttempt();
@@ -104,5 +97,38 @@ final class UnaryOperation<Q, R> extends RoutedOperation implements NodeCall.Han
     void onFailure(EpochstoreException failure) {
         result.completeExceptionally(
                 method.mutating() && possiblyApplied ? new OutcomeUnknownException(failure) : failure);
+    }
+
+    private final class Attempt implements NodeCall.Handler<R> {
+        private final NodeCall<Q, R> call;
+
+        Attempt(String address) {
+            call = dispatcher.startCall(address, method.descriptor(), this);
+            call.requestResponses(1);
+            call.sendLast(request);
+        }
+
+        @Override
+        public void onResponse(R response) {
+            call.detach();
+            ErrorDetail error = method.errorGetter().apply(response);
+            if (error.equals(ErrorDetail.getDefaultInstance())) {
+                finish();
+                result.complete(response);
+            } else {
+                onClose(error);
+            }
+        }
+
+        @Override
+        public void onClose(ErrorDetail error) {
+            if (Errors.isAmbiguous(error)) {
+                recordAmbiguousAttempt();
+            }
+            if (!supersededAttempts.remove(this)) {
+                attempt = null;
+                retryOrFail(error);
+            }
+        }
     }
 }

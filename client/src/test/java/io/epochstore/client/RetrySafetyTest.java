@@ -13,6 +13,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the client sends and reports when a reply is lost or a result has not reached the application. */
 class RetrySafetyTest extends ScriptedClusterFixture {
@@ -81,6 +83,34 @@ class RetrySafetyTest extends ScriptedClusterFixture {
         assertThat(retry.request().getExpectedVersion()).isEqualTo(4);
         assertFailed(result, OutcomeUnknownException.class);
         assertThat(nodeA.creates).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void createFollowsVersionOfNewOwnerOnlyIfPreviousOwnerRefusedIt(boolean refused) throws Exception {
+        var result = client.createSegment(findNameInFirstContainer());
+        nodeA.creates.take().complete(createMismatch(4));
+        var superseded = nodeA.creates.take();
+        publishRoute(nodeA.createRoute(1, 2, true));
+        publishRoute(nodeC.createRoute(0, 2, true));
+        var retry = nodeC.creates.take();
+
+        if (refused) {
+            superseded.complete(createRefusal(ErrorReason.NOT_OWNER));
+            // This reply follows the refusal on the same connection.
+            var laterCall = client.truncateSegment(CONTAINER_1_SEGMENT_ID, 0);
+            nodeA.truncations.take().complete(SegmentResponse.getDefaultInstance());
+            laterCall.join();
+        }
+        retry.complete(createMismatch(6));
+
+        if (refused) {
+            nodeC.creates.take().complete(SegmentResponse.getDefaultInstance());
+            result.join();
+        } else {
+            assertFailed(result, OutcomeUnknownException.class);
+            assertThat(nodeC.creates).isEmpty();
+        }
     }
 
     @Test

@@ -55,6 +55,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final CommitSettings commitSettings;
     private final CommittedState state;
     private final GroupCommit log;
+    private final NameVersions nameVersions;
     private final CommandProcessor commands;
     private final SegmentQueries queries;
     private final SegmentReaders readers;
@@ -96,7 +97,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                         context.store().buckets(), context.environment().clock()));
         confirmer = new OwnershipConfirmer(context);
         readers = new SegmentReaders(context, state, node.reads(), load.readBytes());
-        var nameVersions = new NameVersions(recovered.logStart(), recovered.getLogHeaders());
+        nameVersions = new NameVersions(recovered.logStart(), recovered.getLogHeaders(), claim.minimumNameVersions());
         log = new GroupCommit(
                 context, config.commit(), node.commitSchedule(), commitClock, state, account, confirmer, this);
         commands = new CommandProcessor(context, config.commit(), state, nameVersions, node.rowCacheBudget(), log);
@@ -283,7 +284,10 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                             List<StoredLogHeader> headers = state.getSnapshot().log().stream()
                                     .map(LiveChunk::toStoredHeader)
                                     .toList();
-                            return new EpochTransition.StoppedEpoch(new RecoveredState(lastVersion, headers), epochLog);
+                            return new EpochTransition.StoppedEpoch(
+                                    new RecoveredState(lastVersion, headers),
+                                    epochLog,
+                                    nameVersions.listMinimumVersions());
                         },
                         context.executor());
     }

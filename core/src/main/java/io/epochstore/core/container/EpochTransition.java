@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps by which one epoch follows another: a takeover, or either side of a handoff. Each runs as a task of the new
@@ -42,11 +43,20 @@ final class EpochTransition {
     private final Takeover takeover;
     private CompletableFuture<?> latestStep = CompletableFuture.completedFuture(null);
 
-    /** A claimed epoch, whose {@code journal} has committed its first slot. */
-    record Claim(RecoveredState state, JournalWriter journal, UUID attemptId, ContainerStatus.TakeoverCost cost) {}
+    /**
+     * A claimed epoch, whose {@code journal} has committed its first slot.
+     *
+     * @param minimumNameVersions empty unless the previous owner granted this very epoch
+     */
+    record Claim(
+            RecoveredState state,
+            JournalWriter journal,
+            UUID attemptId,
+            ContainerStatus.TakeoverCost cost,
+            List<Long> minimumNameVersions) {}
 
     /** What an owner has committed, once it has stopped for good and has no slot in flight. */
-    record StoppedEpoch(RecoveredState state, EpochLog log) {}
+    record StoppedEpoch(RecoveredState state, EpochLog log, List<Long> minimumNameVersions) {}
 
     EpochTransition(NodeResources node, int containerId, long loadBytesPerSecond) {
         nodeId = node.nodeId();
@@ -84,11 +94,11 @@ final class EpochTransition {
     }
 
     CompletableFuture<Claim> claimEpoch(TakeoverHint hint) {
-        return forkClaim(() -> takeover.claim(nodeId, hint));
+        return forkClaim(() -> takeover.claim(nodeId, hint), /* grant= */ null);
     }
 
     CompletableFuture<Claim> acceptGrant(HandoffGrant grant) {
-        return forkClaim(() -> takeover.acceptGrant(nodeId, grant));
+        return forkClaim(() -> takeover.acceptGrant(nodeId, grant), grant);
     }
 
     /** See {@link Takeover#waitsOnlyForBudget}. The result fails if {@code key} is corrupt. */
@@ -101,7 +111,12 @@ final class EpochTransition {
         return tasks.fork(
                 "grant-epoch",
                 () -> Handoff.grantNextEpoch(
-                        scope.getStore(), environment.clock(), offer, stopped.state(), stopped.log()));
+                        scope.getStore(),
+                        environment.clock(),
+                        offer,
+                        stopped.state(),
+                        stopped.log(),
+                        stopped.minimumNameVersions()));
     }
 
     /** Seals {@code stopped} for a successor that is not yet known. */
@@ -138,7 +153,7 @@ final class EpochTransition {
                 .exceptionally(_ -> null);
     }
 
-    private CompletableFuture<Claim> forkClaim(Supplier<RecoveredState> claim) {
+    private CompletableFuture<Claim> forkClaim(Supplier<RecoveredState> claim, @Nullable HandoffGrant grant) {
         long startNanos = environment.clock().nanoTime();
         return forkStep("takeover", () -> {
             RecoveredState state = claim.get();
@@ -153,7 +168,12 @@ final class EpochTransition {
             var _ = RequestClass.APPEND.call(() -> warmUpTables(state.journal()));
 
             tasks.await(journal.confirmClaim(takeover.getAttemptId()));
-            return new Claim(state, journal, takeover.getAttemptId(), cost);
+            // After a fallback to a takeover, another owner may have deleted names in the granted epoch.
+            List<Long> minimumNameVersions = grant != null
+                            && takeover.getAttemptId().equals(grant.position().attemptId())
+                    ? grant.minimumNameVersions()
+                    : List.of();
+            return new Claim(state, journal, takeover.getAttemptId(), cost, minimumNameVersions);
         });
     }
 

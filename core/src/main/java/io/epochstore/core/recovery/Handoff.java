@@ -41,7 +41,12 @@ public final class Handoff {
      * @throws FencedException if a contender has claimed that epoch
      */
     public static HandoffGrant grantNextEpoch(
-            ContainerStore store, Clock clock, HandoffOffer offer, RecoveredState last, EpochLog log) {
+            ContainerStore store,
+            Clock clock,
+            HandoffOffer offer,
+            RecoveredState last,
+            EpochLog log,
+            List<Long> minimumNameVersions) {
         EpochRecord next = EpochRecord.buildSuccessor(
                 store,
                 offer.ownerId(),
@@ -63,7 +68,8 @@ public final class Handoff {
         }
         return new HandoffGrant(
                 new TakeoverHint(next.snapshot().epoch(), JournalState.FIRST_SLOT, 0, next.attemptId()),
-                ByteBuffer.wrap(content.writeChecksum().toByteArray()).asReadOnlyBuffer());
+                ByteBuffer.wrap(content.writeChecksum().toByteArray()).asReadOnlyBuffer(),
+                minimumNameVersions);
     }
 
     /**

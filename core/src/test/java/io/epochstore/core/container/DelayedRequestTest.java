@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.HandoffGrant;
+import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.WriterKey;
@@ -104,6 +106,47 @@ class DelayedRequestTest {
     }
 
     @Test
+    void handoffsOutdateOnlyTheVersionsOfDeletedNames() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("a");
+            OptionalLong version =
+                    awaitMismatch(cluster, owner.createSegment("truck", ONE_BYTE, 7, OptionalLong.of(0)));
+            cluster.await(
+                    owner.deleteSegment(cluster.createSegment(owner, "truck").segmentId()));
+
+            for (String nodeId : List.of("b", "c")) {
+                cluster.await(owner.checkpointNow());
+                Container target = cluster.createContainer(nodeId, TestCluster.CONTAINER_ID);
+                cluster.await(target.acceptHandoff(requestGrant(cluster, owner, target)));
+                owner = target;
+            }
+
+            cluster.assertFailure(ErrorCode.VERSION_MISMATCH, owner.createSegment("truck", ONE_BYTE, 7, version));
+            cluster.await(owner.createSegment("other", ONE_BYTE, 8, version));
+        });
+    }
+
+    @Test
+    void grantOfAnotherInstanceDoesNotHideADeletion() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            OptionalLong version =
+                    awaitMismatch(cluster, first.createSegment("truck", ONE_BYTE, 7, OptionalLong.of(0)));
+            Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+            HandoffGrant grant = requestGrant(cluster, first, second);
+            cluster.await(second.acceptHandoff(grant));
+            cluster.await(
+                    second.deleteSegment(cluster.createSegment(second, "truck").segmentId()));
+            cluster.await(second.checkpointNow());
+
+            Container restarted = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+            cluster.await(restarted.acceptHandoff(grant));
+
+            cluster.assertFailure(ErrorCode.VERSION_MISMATCH, restarted.createSegment("truck", ONE_BYTE, 7, version));
+        });
+    }
+
+    @Test
     void versionThatCommitsWithDeletionCreatesNameAgain() {
         runScenario(cluster -> {
             Container container = cluster.openContainer("a");
@@ -133,6 +176,11 @@ class DelayedRequestTest {
                 assertThat(awaitMismatch(cluster, result)).hasValue(writer.generation());
             }
         });
+    }
+
+    private static HandoffGrant requestGrant(TestCluster cluster, Container owner, Container target) {
+        HandoffOffer offer = cluster.await(target.createOffer(owner.getStatus().epoch()));
+        return cluster.await(owner.handOffTo(offer)).orElseThrow();
     }
 
     /** Returns the current version that the refusal of {@code request} reports. */

@@ -155,6 +155,7 @@ final class ContainerSupervisor {
                 .thenApply(result -> result.map(grant -> HandOffResponse.newBuilder()
                                 .setPosition(current.toPosition(grant.position()))
                                 .setContent(ByteString.copyFrom(grant.content().duplicate()))
+                                .addAllMinimumNameVersions(grant.minimumNameVersions())
                                 .build())
                         .orElseGet(HandOffResponse::getDefaultInstance));
     }

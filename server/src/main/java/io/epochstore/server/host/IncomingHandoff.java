@@ -93,7 +93,9 @@ final class IncomingHandoff {
             return callOwner(owner -> context.transport().requestHandoff(owner, request))
                     .flatMap(response -> toHint(response.getPosition())
                             .map(position -> new HandoffGrant(
-                                    position, response.getContent().asReadOnlyByteBuffer())));
+                                    position,
+                                    response.getContent().asReadOnlyByteBuffer(),
+                                    response.getMinimumNameVersionsList())));
         } catch (StatusRuntimeException failure) {
             LOG.warn("The owner did not hand off container {}: {}", containerId, failure.getMessage());
             if (roles.readFreshRole().filter(Role::mayOpen).isEmpty()) {

@@ -179,8 +179,7 @@ class FailoverScenarioTest {
             scheduler.awaitCompletion(create);
             fault.cancel();
 
-            KnownBug.expectFailure(
-                    "bug-move-fails-create", () -> assertThat(create).isCompleted());
+            assertThat(create).isCompleted();
         });
     }
 

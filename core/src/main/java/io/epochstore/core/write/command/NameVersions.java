@@ -2,6 +2,7 @@ package io.epochstore.core.write.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation;
@@ -15,7 +16,7 @@ import java.util.List;
  *
  * <p>A version is a log slot, and is returned only when all earlier slots have committed. A deletion in that slot or a
  * later one outdates it for the names with the same hash. A version survives a takeover unless it precedes the inherited
- * log, because the successor knows no earlier deletions.
+ * log, because the successor knows no earlier deletions. A handoff transfers them, so it outdates no version.
  */
 public final class NameVersions {
     private static final int HASH_BUCKET_COUNT = 1024;
@@ -25,8 +26,15 @@ public final class NameVersions {
 
     private final long[] minimumVersions = new long[HASH_BUCKET_COUNT];
 
-    /** Recovers the deletions of {@code inheritedLog}, which has every commit from {@code logStart} on. */
-    public NameVersions(LogKey logStart, List<LogHeader> inheritedLog) {
+    /**
+     * Continues with {@code grantedVersions}, the final {@link #listMinimumVersions} of the preceding epoch. Without those,
+     * recovers the deletions of {@code inheritedLog}, which has every commit from {@code logStart} on.
+     */
+    public NameVersions(LogKey logStart, List<LogHeader> inheritedLog, List<Long> grantedVersions) {
+        if (grantedVersions.size() == HASH_BUCKET_COUNT) {
+            Arrays.setAll(minimumVersions, grantedVersions::get);
+            return;
+        }
         Arrays.fill(minimumVersions, toVersion(logStart));
         for (LogHeader header : inheritedLog) {
             for (LogOperation operation : header.getControlOperations()) {
@@ -35,6 +43,10 @@ public final class NameVersions {
                 }
             }
         }
+    }
+
+    public List<Long> listMinimumVersions() {
+        return ImmutableLongArray.copyOf(minimumVersions).asList();
     }
 
     void recordDeletion(String name, LogKey slot) {
