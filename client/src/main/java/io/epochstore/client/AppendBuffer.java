@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *       the first waiter's.
  *   <li>One append at a time, whose own size is the obstacle, is accepted in addition to the capacity. Freeing memory for it
  *       would stop all other writers, and its caller holds the payload anyway.
+ *   <li>Each other container may send one such append too, if its caller stays blocked until it is accounted for or resolved.
+ *       That needs no more memory than a wait before sending it, and does not depend on the first one's container.
  * </ul>
  */
 final class AppendBuffer {
@@ -31,10 +35,9 @@ final class AppendBuffer {
     private final Set<ContainerShare> containersWithWaiters = new LinkedHashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
 
-    /** The writer whose append of {@code oversizedBytes} is not counted in {@code usedBytes} or in any share. */
-    private @Nullable Account oversizedHolder;
+    /** The appends that are not counted in {@code usedBytes} or in any share. The callers of all but the first are blocked. */
+    private final Queue<Waiter> oversizedAppends = new ArrayDeque<>();
 
-    private int oversizedBytes;
     private long usedBytes;
     private boolean closed;
 
@@ -49,38 +52,40 @@ final class AppendBuffer {
     /** Reserves memory if it is available and the buffer is open. */
     synchronized boolean tryReserve(Account writer, int payloadBytes) {
         Waiter first = writer.container.waiters.peek();
-        return (first == null || writer.heldBytes + payloadBytes + OVERHEAD_BYTES <= getTotalBytes(first.writer()))
-                && tryAllocate(writer, payloadBytes);
+        if (closed
+                || (first != null
+                        && writer.heldBytes + payloadBytes + OVERHEAD_BYTES > getTotalBytes(first.writer()))) {
+            return false;
+        }
+        return tryAllocate(writer, payloadBytes)
+                || (oversizedAppends.isEmpty() && tryAddOversized(new Waiter(writer, payloadBytes)));
     }
 
-    /** Queues a reservation. Its result is true once the memory is reserved, and false if it never will be. */
+    /** Queues a reservation. Its result is true once the append may be sent, and false if it never may. */
     synchronized Waiter addWaiter(Account writer, int payloadBytes) {
-        var waiter = new Waiter(writer, payloadBytes, new CompletableFuture<>());
+        var waiter = new Waiter(writer, payloadBytes);
         writer.container.waiters.add(waiter);
         containersWithWaiters.add(writer.container);
         serveWaiters();
         return waiter;
     }
 
-    /** Gives {@code waiter} the result false, unless it has a result. */
+    /** Ends both waits of {@code waiter}. Its result becomes false, unless it has one. */
     synchronized void cancelWaiter(Waiter waiter) {
+        waiter.accounted().complete(null);
         if (waiter.result().complete(false)) {
             serveWaiters();
         }
     }
 
     synchronized void release(Account writer, int payloadBytes) {
-        int sizeBytes = payloadBytes + OVERHEAD_BYTES;
-        if (writer.equals(oversizedHolder) && sizeBytes == oversizedBytes) {
-            oversizedHolder = null;
-            // The oversized appends of other containers are next.
-            if (containersWithWaiters.remove(writer.container)) {
-                containersWithWaiters.add(writer.container);
-            }
+        Waiter oversized = writer.container.oversizedAppend;
+        if (oversized != null && oversized.writer().equals(writer) && oversized.payloadBytes() == payloadBytes) {
+            removeOversized(oversized);
         } else {
-            addHeldBytes(writer, -sizeBytes);
+            addHeldBytes(writer, -(payloadBytes + OVERHEAD_BYTES));
         }
-        if (closed || !containersWithWaiters.isEmpty()) {
+        if (closed || !containersWithWaiters.isEmpty() || oversizedAppends.size() > 1) {
             serveWaiters();
         }
     }
@@ -97,9 +102,6 @@ final class AppendBuffer {
     }
 
     private boolean tryAllocate(Account writer, int payloadBytes) {
-        if (closed) {
-            return false;
-        }
         int sizeBytes = payloadBytes + OVERHEAD_BYTES;
         ContainerShare container = writer.container;
         int holderCount = container.holderCount + (writer.heldBytes == 0 ? 1 : 0);
@@ -108,16 +110,37 @@ final class AppendBuffer {
             addHeldBytes(writer, sizeBytes);
             return true;
         }
-        if (oversizedHolder == null && writer.heldBytes == 0 && sizeBytes > container.heldBytes) {
-            oversizedHolder = writer;
-            oversizedBytes = sizeBytes;
-            return true;
-        }
         return false;
     }
 
-    private long getTotalBytes(Account writer) {
-        return writer.heldBytes + (writer.equals(oversizedHolder) ? oversizedBytes : 0);
+    private boolean tryAddOversized(Waiter append) {
+        ContainerShare container = append.writer().container;
+        if (container.oversizedAppend != null
+                || append.writer().heldBytes > 0
+                || append.payloadBytes() + OVERHEAD_BYTES <= container.heldBytes) {
+            return false;
+        }
+        container.oversizedAppend = append;
+        oversizedAppends.add(append);
+        oversizedAppends.element().accounted().complete(null);
+        return true;
+    }
+
+    private void removeOversized(Waiter append) {
+        append.writer().container.oversizedAppend = null;
+        oversizedAppends.remove(append);
+        append.accounted().complete(null);
+        if (!oversizedAppends.isEmpty()) {
+            oversizedAppends.element().accounted().complete(null);
+        }
+    }
+
+    private static long getTotalBytes(Account writer) {
+        Waiter oversized = writer.container.oversizedAppend;
+        return writer.heldBytes
+                + (oversized != null && oversized.writer().equals(writer)
+                        ? oversized.payloadBytes() + OVERHEAD_BYTES
+                        : 0);
     }
 
     private void addHeldBytes(Account writer, int deltaBytes) {
@@ -128,26 +151,46 @@ final class AppendBuffer {
     }
 
     private void serveWaiters() {
+        for (Waiter append : ImmutableList.copyOf(Iterables.skip(oversizedAppends, 1))) {
+            if (tryAllocate(append.writer(), append.payloadBytes())) {
+                removeOversized(append);
+            }
+        }
         for (ContainerShare container : containersWithWaiters) {
             while (!container.waiters.isEmpty() && tryServe(container.waiters.element())) {
                 container.waiters.remove();
             }
         }
         containersWithWaiters.removeIf(container -> container.waiters.isEmpty());
-        if (closed && usedBytes == 0 && oversizedHolder == null) {
+        if (closed && usedBytes == 0 && oversizedAppends.isEmpty()) {
             drained.complete(null);
         }
     }
 
     private boolean tryServe(Waiter waiter) {
-        if (!waiter.result().isDone() && (closed || tryAllocate(waiter.writer(), waiter.payloadBytes()))) {
-            waiter.result().complete(!closed);
+        if (waiter.result().isDone()) {
+            return true;
         }
-        return waiter.result().isDone();
+        if (closed || tryAllocate(waiter.writer(), waiter.payloadBytes())) {
+            waiter.accounted().complete(null);
+        } else if (!tryAddOversized(waiter)) {
+            return false;
+        }
+        waiter.result().complete(!closed);
+        return true;
     }
 
-    /** A reservation that waits for memory. Only the buffer completes {@code result}. */
-    record Waiter(Account writer, int payloadBytes, CompletableFuture<Boolean> result) {}
+    /**
+     * A reservation that waits for memory. Only the buffer completes its futures.
+     *
+     * @param accounted completes when the caller, which has submitted the append, may return
+     */
+    record Waiter(
+            Account writer, int payloadBytes, CompletableFuture<Boolean> result, CompletableFuture<Void> accounted) {
+        Waiter(Account writer, int payloadBytes) {
+            this(writer, payloadBytes, new CompletableFuture<>(), new CompletableFuture<>());
+        }
+    }
 
     /** The memory of one writer. Guarded by the buffer. */
     static final class Account {
@@ -161,6 +204,7 @@ final class AppendBuffer {
 
     private static final class ContainerShare {
         private final Queue<Waiter> waiters = new ArrayDeque<>(0);
+        private @Nullable Waiter oversizedAppend;
         private long heldBytes;
 
         /** The number of writers that hold memory. */

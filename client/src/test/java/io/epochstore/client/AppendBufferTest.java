@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.client.AppendBuffer.Account;
 import io.epochstore.client.AppendBuffer.Waiter;
-import io.epochstore.knownbug.KnownBug;
 import org.junit.jupiter.api.Test;
 
 final class AppendBufferTest {
@@ -54,12 +53,14 @@ final class AppendBufferTest {
         assertThat(buffer.tryReserve(backlogged, MAX_APPEND_BYTES)).isTrue();
         Waiter sameContainerWaiter = buffer.addWaiter(neighbor, MAX_APPEND_BYTES);
         Waiter otherContainerWaiter = buffer.addWaiter(otherContainer, MAX_APPEND_BYTES);
-        assertThat(otherContainerWaiter.result()).isNotDone();
+        assertThat(otherContainerWaiter.accounted()).isNotDone();
 
         buffer.release(backlogged, MAX_APPEND_BYTES);
 
         assertThat(otherContainerWaiter.result()).isCompletedWithValue(true);
-        assertThat(sameContainerWaiter.result()).isNotDone();
+        assertThat(otherContainerWaiter.accounted()).isDone();
+        assertThat(sameContainerWaiter.accounted()).isNotDone();
+        buffer.release(neighbor, MAX_APPEND_BYTES);
         assertThat(buffer.close()).isNotDone();
         buffer.release(otherContainer, MAX_APPEND_BYTES);
         assertThat(buffer.close()).isDone();
@@ -79,9 +80,25 @@ final class AppendBufferTest {
 
         Waiter waiter = buffer.addWaiter(buffer.openAccount(1), MAX_APPEND_BYTES);
 
-        KnownBug.expectFailure(
-                "bug-oversized-append-blocks-others",
-                () -> assertThat(waiter.result()).isCompletedWithValue(true));
+        assertThat(waiter.result()).isCompletedWithValue(true);
+        assertThat(buffer.addWaiter(buffer.openAccount(1), MAX_APPEND_BYTES).result())
+                .isNotDone();
+    }
+
+    @Test
+    void callerOfSentAppendReturnsOnceItFitsItsShare() {
+        assertThat(buffer.tryReserve(backlogged, MAX_APPEND_BYTES)).isTrue();
+        assertThat(buffer.tryReserve(neighbor, 600_000)).isTrue();
+        Waiter waiter = buffer.addWaiter(buffer.openAccount(1), 600_000);
+        assertThat(waiter.accounted()).isNotDone();
+
+        buffer.release(neighbor, 600_000);
+
+        assertThat(waiter.accounted()).isDone();
+        assertThat(buffer.tryReserve(neighbor, 600_000)).isFalse();
+        buffer.release(waiter.writer(), 600_000);
+        buffer.release(backlogged, MAX_APPEND_BYTES);
+        assertThat(buffer.close()).isDone();
     }
 
     private int fillBuffer(Account writer) {
