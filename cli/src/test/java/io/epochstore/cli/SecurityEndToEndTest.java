@@ -14,7 +14,6 @@ import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.emulator.control.EmulatorClient;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.localcluster.ClusterCredentials;
 import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
@@ -297,12 +296,9 @@ class SecurityEndToEndTest {
                         "list",
                         "--server=" + getNodeAddress(),
                         "--tls-ca=" + credentials.getAuthorityFile(),
-                        "--tls-identity=" + identity,
-                        "--timeout=2s");
+                        "--tls-identity=" + identity);
 
-        assertThat(exitCode).isIn(ExitCodes.UNAVAILABLE, ExitCodes.ACCESS_DENIED);
-        KnownBug.expectFailure(
-                "bug-refused-certificate-exit-code", () -> assertThat(exitCode).isEqualTo(ExitCodes.ACCESS_DENIED));
+        assertThat(exitCode).isEqualTo(ExitCodes.ACCESS_DENIED);
     }
 
     @Test

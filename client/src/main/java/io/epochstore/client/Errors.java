@@ -6,10 +6,17 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.grpc.Status;
 import java.net.ConnectException;
 import java.net.UnknownHostException;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 
 /** Classification and conversion of failures. */
 final class Errors {
+    /** A received TLS alert about the client's certificate. The JDK and BoringSSL expose it only in their messages. */
+    private static final Pattern CERTIFICATE_ALERT = Pattern.compile(
+            "(Received fatal alert: |_ALERT_)((bad|unsupported)_certificate|certificate_(expired|required|revoked|unknown)|unknown_ca)\\b",
+            Pattern.CASE_INSENSITIVE);
+
     private Errors() {}
 
     static boolean isRetryable(ErrorDetail error) {
@@ -32,6 +39,15 @@ final class Errors {
             case OUTCOME_UNKNOWN, INTERNAL, UNRECOGNIZED, ERROR_REASON_UNSPECIFIED -> true;
             default -> false;
         };
+    }
+
+    /** Returns whether the node ended the TLS handshake because of the client's certificate. */
+    static boolean isCertificateRefusal(Status status) {
+        return Throwables.getCausalChain(status.asException()).stream()
+                .anyMatch(cause -> cause instanceof SSLException
+                        && CERTIFICATE_ALERT
+                                .matcher(String.valueOf(cause.getMessage()))
+                                .find());
     }
 
     /** Expresses the premature end of a call to {@code address} as the error that is handled in the same way. */

@@ -7,6 +7,7 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
 import io.epochstore.protocol.v1.RoutingUpdate;
 import io.epochstore.protocol.v1.WatchRoutesRequest;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -138,6 +139,17 @@ final class RouteWatcher implements ClusterView {
         }
     }
 
+    /** A refused certificate denies only the first connection. A connected client retries, since a rotation may end the refusal. */
+    private void onWatchStatus(NodeCall<?, ?> call, Status status) {
+        ErrorDetail error = call.toError(status);
+        call.abort(
+                table == null && Errors.isCertificateRefusal(status)
+                        ? Errors.createError(
+                                ErrorReason.ACCESS_DENIED,
+                                "the node refused the client's certificate: " + error.getMessage())
+                        : error);
+    }
+
     private void resetWatches(EpochstoreException cause) {
         connectTimer.cancel();
         firstTable.completeExceptionally(cause);
@@ -187,7 +199,11 @@ final class RouteWatcher implements ClusterView {
             address = candidate.get();
             candidates.remove(address);
             candidates.add(address);
-            call = dispatcher.startCall(address, RoutingServiceGrpc.getWatchRoutesMethod(), this);
+            call = dispatcher.startCall(
+                    CallTarget.ofNode(address, Connection.SHARED_INDEX),
+                    RoutingServiceGrpc.getWatchRoutesMethod(),
+                    this,
+                    RouteWatcher.this::onWatchStatus);
             call.requestResponses(1);
             call.sendLast(WatchRoutesRequest.getDefaultInstance());
             scheduleReconnect(timeout.getDuration());
