@@ -6,8 +6,8 @@
   4,096 appends beyond its last callback, so a longer backlog timed out under such a lock, in `append` and `awaitUploadWindow` too.
 - **Fix.** `flush` first waits for the results on the event loop, and then for the futures. While any thread waits for appends,
   `CallbackDeadlockDetector` follows the owners of the locks that a stalled callback needs. If they lead to a waiting thread, that thread skips its second wait,
-  and the backlog is sent. `client.close` does the same. The JVM reports no owner for a semaphore, a read lock or a future, so the second wait
-  also ends when one callback has run for the request timeout.
+  and the backlog is sent. `client.close` does the same. The JVM reports no owner for a semaphore, a read lock, a future or a virtual thread's monitor, so the second wait
+  also ends when one callback has run for the request timeout. A backlog above 4,096 appends still times out in that case.
 - **Rejected.** Never waiting for the futures, or only briefly: the released documentation promises that earlier callbacks have run, however slow they are.
   Completing the futures on the caller's thread would run callbacks concurrently and out of order.
 - **Cost.** A `flush` under such a lock takes up to 100 ms longer, and returns before its futures complete. Meanwhile the node keeps only each writer's
