@@ -48,7 +48,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Temporary 404s fail reads and end a starting node | Fixed | For [the start](bug-starting-node-exits.md) and for [requests](bug-wrong-404s-fail-reads.md) |
 | Bucket outage stops containers and their takeovers | Partly open | [Fixed](bug-epoch-probes-wait-for-other-buckets.md) for containers with nothing in it, otherwise [open](bug-bucket-outage-stops-takeovers.md) |
 | No failover during a bucket fault | [Fixed](bug-no-failover-during-bucket-outage.md) | |
-| Large batch is refused indefinitely | [Open](bug-large-batch-starves.md) | No fix tried. [A similar livelock with renewals](bug-renewal-refuses-waiting-chunk.md) is fixed |
+| Large batch is refused indefinitely | [Fixed](bug-large-batch-starves.md) | So is [a similar livelock with renewals](bug-renewal-refuses-waiting-chunk.md) |
 | One simulated repair never ended | Open | Not tried; its seed is unknown |
 | Refused certificate exits with 5 | [Fixed](bug-refused-certificate-exit-code.md) | `connect` treats the node's TLS alert as a denial |
 | A move fails a delayed create | [Fixed](bug-move-fails-create.md) | A handoff transfers the deletions, and the client still receives the previous owner's reply |

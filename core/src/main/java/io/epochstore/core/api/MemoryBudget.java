@@ -174,8 +174,17 @@ public final class MemoryBudget {
 
     /** Charges {@code bytes} ahead of all waiters, unless usage would exceed the capacity plus {@code overdraftBytes}. */
     public boolean tryAcquire(long bytes, long overdraftBytes) {
+        return tryAcquireIfFree(bytes, /* minFreeBytes= */ bytes, overdraftBytes);
+    }
+
+    /** Charges {@code bytes} ahead of all waiters, unless usage has already reached the capacity plus {@code overdraftBytes}. */
+    public boolean tryAcquireUnlessExhausted(long bytes, long overdraftBytes) {
+        return tryAcquireIfFree(bytes, /* minFreeBytes= */ 1, overdraftBytes);
+    }
+
+    private boolean tryAcquireIfFree(long bytes, long minFreeBytes, long overdraftBytes) {
         synchronized (pool) {
-            if (usedBytes > 0 && bytes > computeFreeBytes(overdraftBytes)) {
+            if (usedBytes > 0 && minFreeBytes > computeFreeBytes(overdraftBytes)) {
                 return false;
             }
             addCharge(NO_TENANT, bytes);

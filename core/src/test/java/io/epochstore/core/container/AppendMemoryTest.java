@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.state.segment.MemoryAccount;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -66,8 +65,25 @@ class AppendMemoryTest {
             }
 
             boolean isAdmitted = refusalCount < 1000;
-            KnownBug.expectFailure(
-                    "bug-large-batch-starves", () -> assertThat(isAdmitted).isTrue());
+            assertThat(isAdmitted).isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1250", "true, 750"})
+    void onlyOneRequestExceedsTheLimitWhateverItsSize(boolean sharesNode, long limitBytes) {
+        new Simulation(0).run(environment -> {
+            var account = new MemoryAccount(MemoryBudget.createStandalone(1000), () -> sharesNode, environment.clock());
+            assertThat(account.tryCharge(limitBytes - 1)).isTrue();
+            assertThat(account.tryCharge(2000)).isFalse();
+            assertThat(account.tryCharge(1)).isTrue();
+            environment.scheduler().sleep(Duration.ofSeconds(6));
+            account.release(1);
+
+            assertThat(account.tryCharge(2000)).isTrue();
+            assertThat(account.tryCharge(1)).isFalse();
+            account.release(1999);
+            assertThat(account.tryCharge(1)).isFalse();
         });
     }
 }

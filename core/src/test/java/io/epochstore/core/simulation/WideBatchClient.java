@@ -1,8 +1,6 @@
 package io.epochstore.core.simulation;
 
 import io.epochstore.core.api.Append;
-import io.epochstore.core.api.ContainerException;
-import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
@@ -40,20 +38,6 @@ record WideBatchClient(RunContext run, RequestRouter router) {
         }
     }
 
-    /** Like the real client, does not reopen the writers: their operations would keep a small budget from ever being empty. */
-    private static List<Outcome<Long>> appendUntilAdmitted(RequestContext context, List<Append> appends) {
-        while (true) {
-            try {
-                return context.callContainer(container -> container.append(appends, () -> {}));
-            } catch (ContainerException refusal) {
-                if (refusal.getCode() != ErrorCode.OVERLOADED) {
-                    throw refusal;
-                }
-                context.getScheduler().sleep(Duration.ofSeconds(1));
-            }
-        }
-    }
-
     /** Returns whether the outcome of all {@code payloads} is final. */
     private boolean tryAppend(RequestContext context, List<Payload> payloads) {
         List<Outcome<OpenedWriter>> writers = context.callContainer(container ->
@@ -74,7 +58,7 @@ record WideBatchClient(RunContext run, RequestRouter router) {
                     Checksums.computeCrc32c(bytes, 0, bytes.length),
                     Unpooled.wrappedBuffer(bytes)));
         }
-        List<Outcome<Long>> outcomes = appendUntilAdmitted(context, appends);
+        List<Outcome<Long>> outcomes = context.callContainer(container -> container.append(appends, () -> {}));
         boolean decided = true;
         for (int index = 0; index < payloads.size(); index++) {
             switch (outcomes.get(index)) {

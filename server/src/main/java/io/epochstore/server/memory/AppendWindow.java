@@ -95,7 +95,9 @@ public final class AppendWindow {
 
     /** Returns a future that completes when {@code tenant} may send a request of about {@code bytes}. */
     public CompletableFuture<Void> whenAvailable(String tenant, long bytes) {
-        CompletableFuture<Void> availability = budget.whenAvailable(tenant, bytes);
+        // Light tenants skip the queue, so a wait for most of the budget might never end.
+        CompletableFuture<Void> availability = budget.whenAvailable(
+                tenant, Math.clamp(budget.getEffectiveCapacityBytes() / 4, Math.min(1, bytes), bytes));
         if (!availability.isDone()) {
             scheduleRefresh();
         }

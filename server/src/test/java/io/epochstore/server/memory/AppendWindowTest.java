@@ -47,6 +47,16 @@ class AppendWindowTest {
     }
 
     @Test
+    void lightTenantDoesNotBlockAStreamWhoseRequestsExceedTheBudget() {
+        budget.charge(1000);
+        budget.attribute("light", 1000);
+
+        assertThat(window.whenAvailable("heavy", budget.getCapacityBytes())).isCompleted();
+        budget.charge(budget.getCapacityBytes());
+        assertThat(window.whenAvailable("heavy", budget.getCapacityBytes())).isNotDone();
+    }
+
+    @Test
     void limitEndsWithTheLightTenant() {
         light.recordCommit(0);
 

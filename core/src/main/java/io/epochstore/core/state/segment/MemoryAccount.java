@@ -1,8 +1,10 @@
 package io.epochstore.core.state.segment;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.runtime.Clock;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
@@ -12,10 +14,18 @@ import java.util.function.BooleanSupplier;
  * <p>A container that shares its node may hold three quarters of the budget. Several may wait for one bucket, so a
  * stalled one may hold only a fraction of what is still free, and they cannot stop the others together.
  * The budget may be overdrawn by a quarter, for the requests that are in transit when the node starts to slow writers.
+ *
+ * <p>Refused requests have no queue, so smaller ones could exclude a large one indefinitely. Once requests have repeatedly not
+ * fitted, their size is therefore ignored: one may exceed these limits, unless they are already reached.
  */
 public final class MemoryAccount {
     /** A container is stalled if it has released nothing for this long after a charge. */
     private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private static final long EXCESS_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** The default request timeout of a client, within which a refused request is resent. */
+    private static final long MAX_RESEND_NANOS = Duration.ofMinutes(2).toNanos();
 
     private static final int FREE_PER_STALLED_BYTE = 4;
 
@@ -27,6 +37,13 @@ public final class MemoryAccount {
     private volatile boolean awaitingRelease;
     private volatile long firstChargeNanos;
 
+    // The first and the latest of a series of requests that did not fit.
+    @GuardedBy("this")
+    private long firstShortageNanos;
+
+    @GuardedBy("this")
+    private OptionalLong lastShortageNanos = OptionalLong.empty();
+
     public MemoryAccount(MemoryBudget budget, BooleanSupplier sharesNode, Clock clock) {
         this.clock = clock;
         this.sharesNode = sharesNode;
@@ -35,11 +52,16 @@ public final class MemoryAccount {
 
     public boolean tryCharge(long bytes) {
         long previousBytes = chargedBytes.getAndAdd(bytes);
-        long shareBytes = updateStall()
-                ? budget.getFreeBytes() / FREE_PER_STALLED_BYTE
-                : budget.getEffectiveCapacityBytes() / 4 * 3;
-        boolean withinShare = previousBytes == 0 || previousBytes + bytes <= shareBytes || !sharesNode.getAsBoolean();
-        if (withinShare && budget.tryAcquire(bytes, budget.getCapacityBytes() / 4)) {
+        boolean isStalled = updateStall();
+        long shareBytes =
+                isStalled ? budget.getFreeBytes() / FREE_PER_STALLED_BYTE : budget.getEffectiveCapacityBytes() / 4 * 3;
+        long freeShareBytes =
+                previousBytes == 0 || !sharesNode.getAsBoolean() ? Long.MAX_VALUE : shareBytes - previousBytes;
+        long overdraftBytes = budget.getCapacityBytes() / 4;
+        if ((bytes <= freeShareBytes && budget.tryAcquire(bytes, overdraftBytes))
+                || (freeShareBytes > 0
+                        && (!isStalled || previousBytes == 0)
+                        && tryExceedLimit(bytes, overdraftBytes))) {
             return true;
         }
         chargedBytes.addAndGet(-bytes);
@@ -52,6 +74,16 @@ public final class MemoryAccount {
             chargedBytes.addAndGet(-bytes);
             budget.release(bytes);
         }
+    }
+
+    private synchronized boolean tryExceedLimit(long bytes, long overdraftBytes) {
+        long nowNanos = clock.nanoTime();
+        if (lastShortageNanos.isEmpty() || nowNanos - lastShortageNanos.getAsLong() > MAX_RESEND_NANOS) {
+            firstShortageNanos = nowNanos;
+        }
+        lastShortageNanos = OptionalLong.of(nowNanos);
+        return nowNanos - firstShortageNanos >= EXCESS_DELAY_NANOS
+                && budget.tryAcquireUnlessExhausted(bytes, overdraftBytes);
     }
 
     /** Notes a charge, and returns whether the container is stalled. */
