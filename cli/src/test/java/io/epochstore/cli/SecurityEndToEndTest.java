@@ -302,6 +302,20 @@ class SecurityEndToEndTest {
     }
 
     @Test
+    void clientTrustsEachOfTwoAuthoritiesWithOneSubject() throws IOException {
+        String current = Files.readString(credentials.getAuthorityFile());
+        String other = Files.readString(new ClusterCredentials(directory, 0).getAuthorityFile());
+
+        for (String authorities : List.of(current + other, other + current)) {
+            Path authorityFile = Files.writeString(directory.resolve("authorities.pem"), authorities);
+            connectClient(ClientCredentials.ofToken(authorityFile, READER_TOKEN))
+                    .close();
+            connectClient(ClientCredentials.ofCertificate(authorityFile, credentials.issueIdentity("reader")))
+                    .close();
+        }
+    }
+
+    @Test
     void identityOfAnotherAuthorityIsRefusedAtStartup() throws IOException {
         Path identity = new ClusterCredentials(directory, 0).issueIdentity("node");
 

@@ -61,7 +61,7 @@ final class ChannelPool implements AutoCloseable {
     @VisibleForTesting
     ChannelPool(ChannelCredentials credentials, @Nullable InetSocketAddress proxy, Executor handshakeTimer) {
         this.handshakeTimer = handshakeTimer;
-        this.credentials = credentials;
+        this.credentials = ClientCredentials.convertRootCertificates(credentials);
         this.proxy = proxy;
     }
 

@@ -2,6 +2,7 @@ package io.epochstore.server.security;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.protocol.TrustStores;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -23,8 +24,6 @@ import org.apache.zookeeper.util.PemReader;
 
 /** A process's private key and certificate chain, and the certificate authorities that it trusts. Thread-safe. */
 public final class TlsIdentity {
-    private static final String TRUST_STORE_TYPE = "JKS";
-
     private final Path identityFile;
     private final KeyStore trustStore;
     private final SSLContext context;
@@ -36,12 +35,7 @@ public final class TlsIdentity {
         this.identityFile = identityFile;
         keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
         keys.init(PemReader.loadKeyStore(identityFile.toFile(), identityFile.toFile(), Optional.empty()), new char[0]);
-        // During a rotation, two authorities may have one subject, which PemReader.loadTrustStore uses as the alias.
-        trustStore = KeyStore.getInstance(TRUST_STORE_TYPE);
-        trustStore.load(null, null);
-        for (X509Certificate authority : PemReader.readCertificateChain(authorityFile.toFile())) {
-            trustStore.setCertificateEntry(Integer.toString(trustStore.size()), authority);
-        }
+        trustStore = TrustStores.createTrustStore(PemReader.readCertificateChain(authorityFile.toFile()));
         checkArgument(trustStore.size() > 0, "%s contains no PEM certificate", authorityFile);
         authorities = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
         authorities.init(trustStore);
@@ -124,7 +118,7 @@ public final class TlsIdentity {
             properties.put(
                     prefix + "trustStore.location",
                     trustStoreFile.toAbsolutePath().toString());
-            properties.put(prefix + "trustStore.type", TRUST_STORE_TYPE);
+            properties.put(prefix + "trustStore.type", TrustStores.TYPE);
         }
         return properties;
     }
