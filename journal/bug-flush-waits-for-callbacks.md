@@ -15,3 +15,4 @@
 - **Tests.** In `ConcurrentUseTest`: `flushReturnsUnderAMonitorThatAnEarlierCallbackNeeds`, `flushUnderALockOfACallbackSendsMoreThanOneWindow` and
   `flushReturnsWhileCallbackOfEarlierAppendIsBlocked`. As an expected failure, the last demanded a return within 1 s although its callback waits for a future
   and not for a lock. That contradicts the promise above, which `flushWaitsForCallbackThatNeedsALockOfAnotherThread` now checks, so it tests the timeout instead.
+  The first test has the bound of 1 s, with a real lock.

@@ -107,10 +107,11 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
 
         if (refused) {
             appends.get(1).refuse(ErrorReason.SEGMENT_SEALED);
+            assertThat(flush.exceptionally(failure -> null)).succeedsWithin(Duration.ofSeconds(1));
             assertRefused(flush, ErrorReason.SEGMENT_SEALED);
         } else {
             appends.get(1).acknowledge(PAYLOAD.size());
-            flush.join();
+            assertThat(flush).succeedsWithin(Duration.ofSeconds(1));
         }
 
         callback.join();
@@ -176,7 +177,7 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         submitAppends(writer, 1);
         nodeA.takeAppend().acknowledge(PAYLOAD.size());
 
-        writer.flush();
+        assertThat(startBlockingCall(writer::flush)).succeedsWithin(Duration.ofSeconds(5));
 
         release.complete(null);
         callback.join();
