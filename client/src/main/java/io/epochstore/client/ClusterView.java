@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import io.epochstore.protocol.v1.ErrorDetail;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,6 +17,9 @@ interface ClusterView {
 
     /** Returns whether each live node other than that at {@code address}, if any, refuses the client's credentials. */
     boolean isDeniedByAllExcept(String address);
+
+    /** Returns a refusal of the credentials if at least two nodes refuse them, and no live node is reachable and accepts them. */
+    Optional<ErrorDetail> findClusterDenial();
 
     /** Restores the serving route of each container that the node at {@code address} has yet to claim. */
     void abandonTentativeRoutes(String address);

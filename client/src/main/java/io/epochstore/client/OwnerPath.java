@@ -123,6 +123,12 @@ final class OwnerPath {
     private void onCallFailure(NodeCall<?, ?> call, Status status) {
         callFailed = true;
         ErrorDetail error = call.toError(status);
+        // A denied client receives no routes, so it would never learn that an absent node has left.
+        Optional<ErrorDetail> clusterDenial = cluster.findClusterDenial();
+        if (clusterDenial.isPresent() && !Errors.isAmbiguous(error)) {
+            call.abort(clusterDenial.get());
+            return;
+        }
         if (error.getReason() != ErrorReason.ACCESS_DENIED) {
             call.abort(error);
             return;

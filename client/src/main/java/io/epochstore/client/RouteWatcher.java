@@ -14,10 +14,12 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -48,6 +50,9 @@ final class RouteWatcher implements ClusterView {
 
     /** The addresses that have denied a watch, and have sent no update since. */
     private final Set<String> denyingAddresses = new HashSet<>();
+
+    /** The latest result of each address whose watch has failed to start since the last update from any node. */
+    private final Map<String, ErrorDetail> failuresSinceUpdate = new TreeMap<>();
 
     private List<String> liveAddresses = List.of();
     private NodeTransport.Timer connectTimer = NodeTransport.Timer.NONE;
@@ -112,6 +117,16 @@ final class RouteWatcher implements ClusterView {
     @Override
     public boolean isDeniedByAllExcept(String address) {
         return liveAddresses.stream().allMatch(node -> node.equals(address) || denyingAddresses.contains(node));
+    }
+
+    @Override
+    public Optional<ErrorDetail> findClusterDenial() {
+        return failuresSinceUpdate.keySet().containsAll(liveAddresses)
+                ? failuresSinceUpdate.values().stream()
+                        .filter(error -> error.getReason() == ErrorReason.ACCESS_DENIED)
+                        .skip(1)
+                        .findFirst()
+                : Optional.empty();
     }
 
     @Override
@@ -239,6 +254,7 @@ final class RouteWatcher implements ClusterView {
             requireNonNull(call).requestResponses(1);
             timeout.recordUpdate();
             outage.recordUpdate();
+            failuresSinceUpdate.clear();
             responsive = true;
             stale = update.getStale();
             connectedAddresses.add(requireNonNull(address));
@@ -265,7 +281,7 @@ final class RouteWatcher implements ClusterView {
                 accessDenial = error;
                 denyingAddresses.add(requireNonNull(address));
             }
-            recordWatchFailure(requireNonNull(address), error.getMessage());
+            recordFailure(requireNonNull(address), error);
             reconnectAfterBackoff();
         }
 
@@ -274,9 +290,18 @@ final class RouteWatcher implements ClusterView {
             scheduleReconnect(backoff.recordFailure(loop));
         }
 
+        private void recordFailure(String failedAddress, ErrorDetail error) {
+            if (!responsive) {
+                failuresSinceUpdate.put(failedAddress, error);
+            }
+            recordWatchFailure(failedAddress, error.getMessage());
+        }
+
         private void recordTimeout(String silentAddress) {
             timeout.recordTimeout();
-            recordWatchFailure(silentAddress, "no routing update from " + silentAddress);
+            recordFailure(
+                    silentAddress,
+                    Errors.createError(ErrorReason.OUTCOME_UNKNOWN, "no routing update from " + silentAddress));
             // After a partition, TCP's retransmission backoff keeps a connection silent for up to as long again.
             if (!stale && connectedAddresses.remove(silentAddress)) {
                 dispatcher.resetIdleConnection(new Connection(silentAddress, Connection.SHARED_INDEX));

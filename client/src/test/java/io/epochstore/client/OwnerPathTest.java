@@ -127,6 +127,21 @@ class OwnerPathTest extends ScriptedClusterFixture {
                 client.read(SEGMENT_ID, 0, 1), othersDeny ? RequestRefusedException.class : UnavailableException.class);
     }
 
+    /** Node B, which owns container 1, is absent. */
+    @ParameterizedTest
+    @ValueSource(longs = {SEGMENT_ID, CONTAINER_1_SEGMENT_ID})
+    void denialIsPermanentAlthoughAKnownNodeIsAbsent(long segmentId) {
+        reconnectClient(createConfig().setRequestTimeout(Duration.ofSeconds(25)));
+        for (ScriptedNode node : List.of(nodeA, nodeC)) {
+            node.callStatus = Status.UNAUTHENTICATED;
+            silentNodes.add(node);
+            node.failWatches();
+        }
+
+        assertRefused(client.read(segmentId, 0, 1), ErrorReason.ACCESS_DENIED);
+        assertRefused(client.subscribe(segmentId, 0, (offset, data) -> {}).getCompletion(), ErrorReason.ACCESS_DENIED);
+    }
+
     @Test
     void denialIsPermanentIfTheOwnerAcceptsTheCredentials() throws Exception {
         var truncation = client.truncateSegment(SEGMENT_ID, 1);
