@@ -12,6 +12,8 @@ import io.epochstore.core.format.table.Row;
  * @param reason for operators; contains no user text
  */
 public record QuarantineRow(ChunkKey key, boolean permanent, String reason) {
+    public static final String RESTORE_REASON = "a restore left it unreferenced";
+
     static byte[] encodeKey(ChunkKey key) {
         return Table.QUARANTINE.encodeKey(key.format());
     }

@@ -143,7 +143,7 @@ final class OrphanScanner {
                                     transaction
                                             .rows()
                                             .putQuarantine(new QuarantineRow(
-                                                    key, /* permanent= */ false, "a restore left it unreferenced"));
+                                                    key, /* permanent= */ false, QuarantineRow.RESTORE_REASON));
                                 } else {
                                     transaction.rows().addGarbage(key, /* sizeBytes= */ 0, timeMillis);
                                 }

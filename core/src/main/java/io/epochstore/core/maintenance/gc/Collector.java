@@ -1,10 +1,14 @@
 package io.epochstore.core.maintenance.gc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.QuarantineRow;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
@@ -21,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +71,9 @@ public final class Collector {
 
     /** Confined to the loop. A version that another journal record is known to follow. */
     private @Nullable JournalState supersededVersion;
+
+    /** Confined to the loop. */
+    private boolean restoredMarksQuarantined;
 
     private enum BatchResult {
         /** There were no marks. */
@@ -207,6 +215,11 @@ public final class Collector {
         RequestClass requestClass = overdue ? RequestClass.PROMOTED : RequestClass.MAINTENANCE;
         SlotInspector.Result inspection = requestClass.call(() -> inspector.inspectKeys(
                 batch.listKeys(), batch.version().journal().epoch()));
+        if (inspector.hasFoundRestore() && !restoredMarksQuarantined) {
+            // The marks of the slots stay until this is complete, so that a successor continues it.
+            restoredMarksQuarantined = quarantineRestoredMarks(maxRows);
+            return BatchResult.FULL;
+        }
         quarantineProofs(batch, inspection.retainedKeys());
         DeletionOutcome outcome = requestClass.call(() -> DeletionOutcome.deleteKeys(context, inspection));
         Optional<ObjectStoreException> failure = outcome.failure();
@@ -231,6 +244,33 @@ public final class Collector {
         return full ? BatchResult.FULL : BatchResult.LAST;
     }
 
+    /**
+     * Replaces the marks of inherited packs and segment chunks by quarantine rows, and returns whether none remains. After backups
+     * of different ages, such a chunk may be the only copy of bytes whose referenced chunk is missing.
+     */
+    private boolean quarantineRestoredMarks(int maxRows) {
+        DeletionBatch marks = context.host().readDurable(version -> {
+            Predicate<ChunkKey> isRestored =
+                    key -> key.epoch() < version.journal().epoch()
+                            && (key instanceof PackKey || key instanceof SegmentChunkKey);
+            return DeletionBatch.readMarks(version, Integer.MAX_VALUE, 0, maxRows, isRestored);
+        });
+        if (!marks.isEmpty()) {
+            quarantineMarks(marks, _ -> QuarantineRow.RESTORE_REASON);
+        }
+        return marks.rows().size() < maxRows;
+    }
+
+    private void quarantineMarks(DeletionBatch marks, Function<ChunkKey, String> getReason) {
+        loop.commitTransaction(Urgency.IMMEDIATE, transaction -> {
+            marks.removeMarks(transaction);
+            marks.listKeys()
+                    .forEach(key -> transaction
+                            .rows()
+                            .putQuarantine(new QuarantineRow(key, /* permanent= */ false, getReason.apply(key))));
+        });
+    }
+
     /** Replaces the marks of the keys of {@code proofs} by quarantine rows, from which {@code fsck} reports the loss. */
     private void quarantineProofs(DeletionBatch batch, Map<ChunkKey, LossProof> proofs) {
         if (proofs.isEmpty()) {
@@ -244,13 +284,10 @@ public final class Collector {
                         proof.toException().getMessage()));
         DeletionBatch retained =
                 batch.retainKeys(proofs.keySet().stream().map(ChunkKey::format).collect(Collectors.toSet()));
-        loop.commitTransaction(Urgency.IMMEDIATE, transaction -> {
-            retained.removeMarks(transaction);
-            proofs.forEach((key, proof) -> transaction
-                    .rows()
-                    .putQuarantine(new QuarantineRow(
-                            key, /* permanent= */ false, "it follows the lost slot " + proof.lostSlot())));
-        });
+        quarantineMarks(
+                retained,
+                key -> "it follows the lost slot "
+                        + requireNonNull(proofs.get(key)).lostSlot());
     }
 
     /** Writes no record for marks that are already confirmed, so that failing deletions do not fill the journal. */

@@ -49,6 +49,8 @@ final class SlotInspector {
             .maximumSize(MAX_CACHED_EPOCHS)
             .build();
 
+    private volatile boolean foundRestore;
+
     /**
      * The keys of one batch, by what the collector does with them.
      *
@@ -96,6 +98,11 @@ final class SlotInspector {
         return result;
     }
 
+    /** Returns whether an inspected slot is of a restored epoch. The takeover that accepts a restore always marks some. */
+    boolean hasFoundRestore() {
+        return foundRestore;
+    }
+
     private boolean isRepaired(LossProof proof) {
         return context.host().readDurable(version -> version.metadata().isQuarantined(proof.lostSlot()));
     }
@@ -125,9 +132,11 @@ final class SlotInspector {
         List<SystemChunkKey> ends = endsByEpoch.getIfPresent(epoch);
         if (ends == null && store.buckets().isReachable(store.locateEpochRecord(epoch + 1))) {
             // Without an intact record the end is unknown, so no slot can prove a loss.
-            ends = SupersededEpoch.read(store, epoch)
-                    .map(SupersededEpoch::listSealedEnds)
-                    .orElse(List.of());
+            Optional<SupersededEpoch> superseded = SupersededEpoch.read(store, epoch);
+            if (superseded.filter(found -> found.successor().isSkipped()).isPresent()) {
+                foundRestore = true;
+            }
+            ends = superseded.map(SupersededEpoch::listSealedEnds).orElse(List.of());
             endsByEpoch.put(epoch, ends);
         }
         return Optional.ofNullable(ends);

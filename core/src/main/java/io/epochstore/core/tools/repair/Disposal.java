@@ -3,6 +3,7 @@ package io.epochstore.core.tools.repair;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.PackRow;
@@ -27,6 +28,7 @@ final class Disposal {
     private final TableSalvage tables;
     private final SurvivingRows rows;
     private final Inventory inventory;
+    private final RestorePoints restorePoints;
     private final DiscardedChunks discardedChunks;
     private final Set<ChunkKey> unpublishedIntents;
     private final Set<ChunkKey> discardedKeys = new LinkedHashSet<>();
@@ -41,6 +43,7 @@ final class Disposal {
             TableSalvage tables,
             SurvivingRows rows,
             Inventory inventory,
+            RestorePoints restorePoints,
             DiscardedChunks discardedChunks) {
 
         this.context = context;
@@ -48,6 +51,7 @@ final class Disposal {
         this.tables = tables;
         this.rows = rows;
         this.inventory = inventory;
+        this.restorePoints = restorePoints;
         this.discardedChunks = discardedChunks;
         unpublishedIntents =
                 journal.findLostKey().isEmpty() ? Set.copyOf(journal.getState().intents()) : Set.of();
@@ -96,10 +100,15 @@ final class Disposal {
         }
     }
 
-    /** Marks {@code key}, whose content is obsolete or has been copied, unless it is damaged, quarantined or of a discarded history. */
+    /**
+     * Marks {@code key}, whose content is obsolete or has been copied, unless it is damaged or quarantined. Bytes from before a
+     * restore are quarantined instead, since damaged metadata can hide the absence of their other copy.
+     */
     void discardObject(ChunkKey key) {
-        if (discardedChunks.contains(key) && !isQuarantined(key) && !releasedKeys.contains(key)) {
-            quarantineObject(key, "a restore discarded it");
+        boolean restored =
+                (key instanceof PackKey || key instanceof SegmentChunkKey) && restorePoints.precedesRestore(key);
+        if (restored && !isQuarantined(key) && !releasedKeys.contains(key)) {
+            quarantineObject(key, QuarantineRow.RESTORE_REASON);
         } else if (!isMarked(key)) {
             discardedKeys.add(key);
         }

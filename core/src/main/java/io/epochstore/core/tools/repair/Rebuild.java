@@ -89,7 +89,7 @@ final class Rebuild {
         segments.deleteSupersededSegments();
         segments.distrustAgeLimits();
         discardedChunks = new DiscardedChunks(context, restorePoints, tables, log);
-        disposal = new Disposal(context, journal, tables, rows, inventory, discardedChunks);
+        disposal = new Disposal(context, journal, tables, rows, inventory, restorePoints, discardedChunks);
     }
 
     /**

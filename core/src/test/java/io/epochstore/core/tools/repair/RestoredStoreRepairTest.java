@@ -197,6 +197,69 @@ class RestoredStoreRepairTest {
         });
     }
 
+    /** The restored metadata marks the pack, and the backups lack the output of its compaction. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void markedChunkReplacesAMissingOneAfterACollection(boolean replacesFirstOwner) {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            cluster.await(fixture.owner.container().compactNow());
+            restoreStore(fixture, Map.copyOf(cluster.getObjects()), older);
+            assertThat(cluster.recoverVersion().metadata().scanGarbage()).isNotEmpty();
+            cluster.store.setFaultInjector(request -> replacesFirstOwner
+                            && request.key().contains("/E3/table/")
+                            && request.operation() == StoreRequest.Operation.CREATE
+                    ? new StoreFault.Hold(new CompletableFuture<>())
+                    : new StoreFault.None());
+            acceptRestore(fixture, 1);
+            if (replacesFirstOwner) {
+                fixture.replaceOwner();
+            }
+            fixture.collectGarbage();
+            fixture.owner.process().kill();
+
+            assertThat(fixture.repairOnce().lostRanges()).isEmpty();
+
+            fixture.collectGarbage();
+            cluster.await(cluster.startRepair(
+                            cluster.createOptions(List.of(), /* dryRun= */ false, /* releaseQuarantine= */ true))
+                    .reports());
+            fixture.replaceOwner();
+            fixture.collectGarbage();
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
+            assertThat(cluster.getObjects().keySet()).noneMatch(key -> key.contains("/pack/"));
+        });
+    }
+
+    /** The lost table chunk hides the missing chunk from the first check, and a node may collect before the second. */
+    @Test
+    void repairOfMetadataKeepsTheOnlyCopyOfRestoredBytes() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            String packKey = fixture.getFirstChunkKey();
+            cluster.await(fixture.owner.container().compactNow());
+            fixture.collectGarbage();
+            // The last table chunk must not be the one that removes the mark of the pack.
+            cluster.await(fixture.owner.container().createSegment("other", RetentionPolicy.KEEP_ALL, 0));
+            fixture.collectGarbage();
+            restoreStore(fixture, Map.copyOf(cluster.getObjects()), older);
+            acceptRestore(fixture, 1);
+            fixture.owner.process().kill();
+            fixture.damageObject(
+                    cluster.recoverVersion().journal().tables().getLast().key().format(), InjectedDamage.Kind.DELETE);
+
+            List<RepairReport> reports = cluster.runRepair();
+
+            assertThat(reports.getFirst().quarantinedObjects())
+                    .extracting(FsckReport.QuarantinedObject::key)
+                    .contains(packKey);
+            assertThat(reports)
+                    .hasSize(2)
+                    .flatExtracting(RepairReport::lostRanges)
+                    .isEmpty();
+        });
+    }
+
     @Test
     void discardedChunkReplacesNoLaterBytesIfTheSkippedRecordIsDamaged() {
         RepairTest.runScenario((cluster, fixture) -> {
