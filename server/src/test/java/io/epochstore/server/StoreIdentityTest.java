@@ -317,6 +317,27 @@ class StoreIdentityTest {
     }
 
     @Test
+    void clusterServesWithoutOneRestoredLogBucketOfThreeAfterCrash() {
+        cluster.getNode("node-0").close();
+        cluster.addThreeLogBuckets();
+        cluster.startNode("node-0");
+        appendText("node-0", "B");
+        var backup = new InMemoryObjectStore();
+        backup.loadSnapshot(cluster.getLogBucket());
+        appendText("node-0", "C");
+        cluster.getNode("node-0").close();
+        restoreInPlace(backup, 1);
+        cluster.getLogBucket().loadSnapshot(backup);
+
+        cluster.startNode("node-0");
+
+        assertThat(cluster.getNode("node-0").awaitAdmission(TIMEOUT)).isTrue();
+        appendText("node-0", "D");
+        assertThat(readText("node-0")).isEqualTo("ABCD");
+        awaitConflict("node-0", "bucket 1 was restored");
+    }
+
+    @Test
     void restoredBucketThatIsUnreachableAtTheStartWaitsForAcceptance() {
         RestorableBucket bucket = restartWithUnreachableRestoredBucket();
 

@@ -62,6 +62,8 @@ final class TestCluster implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(45);
 
     private final InMemoryObjectStore logBucket = new InMemoryObjectStore();
+    private final Map<String, ObjectStore> logBuckets =
+            Map.of("log", logBucket, "log-2", new InMemoryObjectStore(), "log-3", new InMemoryObjectStore());
     private final InMemoryObjectStore store = new InMemoryObjectStore(System::currentTimeMillis);
     private final ClusterRecord clusterRecord;
     private final Map<String, Node> nodes = new TreeMap<>();
@@ -189,8 +191,17 @@ final class TestCluster implements AutoCloseable {
 
     /** Adds a log bucket, which the epochs of later nodes use. */
     void addLogBucket() {
+        addLogBuckets(List.of("log"));
+    }
+
+    /** Adds {@link #getLogBucket} and two other log buckets. */
+    void addThreeLogBuckets() {
+        addLogBuckets(List.of("log", "log-2", "log-3"));
+    }
+
+    private void addLogBuckets(List<String> uris) {
         new BucketEditor(clusterRecord, List.of(getStore()), this::openBucket, SystemEnvironment.create())
-                .changeBuckets(BucketRecord.Role.LOG, List.of("log"), List.of());
+                .changeBuckets(BucketRecord.Role.LOG, uris, List.of());
     }
 
     /** Adds {@code bucket} for chunks, journals and logs. */
@@ -206,8 +217,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     private ObjectStore openBucket(String uri) {
-        if (uri.equals("log")) {
-            return logBucket;
+        if (logBuckets.containsKey(uri)) {
+            return logBuckets.get(uri);
         }
         if (uri.equals("chunk")) {
             return requireNonNull(chunkBucket);

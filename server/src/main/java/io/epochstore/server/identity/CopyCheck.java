@@ -63,9 +63,7 @@ final class CopyCheck {
         List<Long> creationTimes = readCreationTimes();
         boolean hasEvidence = view.assignment().hasStoreIdentity();
         boolean hasRecordedOrigin = hasEvidence && !isCopy(identity, creationTimes);
-        List<Integer> restoredBuckets = context.directory().findRestores().restored().stream()
-                .filter(index -> !RestoredBucketCheck.isAcceptancePending(view, index))
-                .toList();
+        List<Integer> restoredBuckets = findRestoresToVerify(view);
         UUID storeId = establishStoreId(view, status -> {
             boolean mayBeOutdated = status.needsAcceptance() || !restoredBuckets.isEmpty();
             if (!hasEvidence) {
@@ -108,6 +106,26 @@ final class CopyCheck {
                 .addAllBucketNames(context.getBucketNames());
         addAttributes(identity, readCreationTimes());
         return identity.build();
+    }
+
+    /** Omits the buckets that the {@link RestoredBucketCheck} of the members handles, as it does for unreachable ones. */
+    private List<Integer> findRestoresToVerify(ClusterView view) {
+        List<Integer> restored = context.directory().findRestores().restored().stream()
+                .filter(index -> !RestoredBucketCheck.isAcceptancePending(view, index))
+                .toList();
+        BucketRecord buckets = context.directory().getRecord();
+        boolean isRedundant = restored.size() == 1
+                && buckets.getRole(restored.getFirst()) == BucketRecord.Role.LOG
+                && buckets.listActive(BucketRecord.Role.LOG).size() > 1;
+        return isRedundant && !hasStoppedGracefully(view) ? List.of() : restored;
+    }
+
+    private static boolean hasStoppedGracefully(ClusterView view) {
+        return view.assignment().hasStoreIdentity()
+                && view.assignment().getContainersList().stream()
+                        .allMatch(entry -> entry.getHint().getSealed())
+                // A member that has crashed may have served an epoch that the assignment lacks.
+                && view.getUnstoppedMembers().isEmpty();
     }
 
     private UUID establishStoreId(ClusterView view, Consumer<Status> verifier) {
@@ -191,10 +209,7 @@ final class CopyCheck {
 
     /** Only a graceful stop records the final position of each container, against which a copy can be checked. */
     private void verifyCompleteCopy(ClusterView view) {
-        if (!view.assignment().getContainersList().stream()
-                        .allMatch(entry -> entry.getHint().getSealed())
-                // A member that has crashed may have served an epoch that the assignment lacks.
-                || !view.getUnstoppedMembers().isEmpty()) {
+        if (!hasStoppedGracefully(view)) {
             throw newCopyError("the cluster did not stop gracefully");
         }
         verifyContainers(view, RuntimeException.class);
