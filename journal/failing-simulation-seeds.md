@@ -1,12 +1,12 @@
 # Failing seeds of the container simulation
 
 A search of about 15,000 seeds with one and three log buckets, and 497,000 takeovers, had eight failures. No invariant of acknowledged data failed.
-Every change of the core shifts the seeds, so none is a lasting test. The second and the last cause are fixed, and the others are open.
+Every change of the core shifts the seeds, so none is a lasting test. The second and the last two causes are fixed, and the others are open.
 
 | Failure | Count | Analysis |
 |---|---:|---|
 | The event limit | 3 | In the traced run, background work filled the small journal every 2 s, and the owner renewed its epoch for 200 s. It was no livelock: it passed with 7.6 million events. Over half were quarantine lookups of `fsck` for unreferenced keys. `KeyClassifier` now skips them if the quarantine is empty, which cut the mean events by 8%. One seed reached the limit afterwards |
 | `fsck` finds content in journal slot 1, which the next record names as a seal | 2 | A fault of the injector. It had removed the whole epoch, a delayed PUT re-created the record, and a contender sealed slot 1. `LostObjects` then restored the slot over that seal. It now restores only absent objects, and both seeds pass |
 | An audit is unanswered after 10 minutes | 1 | The owner renewed its epoch every 5 to 20 s, up to epoch 154. The cause is unknown |
-| A corrupt log chunk is reported as missing | 1 | Its only copy was corrupt while another bucket was down. The read of an extent in the log then throws "missing" from `onBlocked` |
-| A leaked table chunk in the final check | 1 | A zombie's PUT executed between the check that ends the wait for background collection and the final check. The test gave the audit no time for it. If all leaks are new objects of fenced epochs, it now requires their collection and checks again |
+| A corrupt log chunk is reported as missing | 1 | [Fixed](bug-corrupt-log-chunk-reported-missing.md) |
+| A leaked table chunk in the final check | 1 | A zombie's PUT executed between the check that ends the wait for background collection and the final check. The test gave the audit no time for it. A first change repeated the wait for any new leak of a fenced epoch. A review found it looser, since each repetition restarted the timeout. The wait now ends only with a check during which no fenced epoch got a PUT, within the one original timeout, and the final check has no exception |

@@ -5,6 +5,7 @@ import io.epochstore.core.simulation.History.Absent;
 import io.epochstore.core.simulation.History.Acknowledged;
 import io.epochstore.core.simulation.History.DeleteRequested;
 import io.epochstore.core.simulation.History.Delivered;
+import io.epochstore.core.simulation.History.LiveLogRetired;
 import io.epochstore.core.simulation.History.Observed;
 import io.epochstore.core.simulation.History.RetentionRequested;
 import io.epochstore.core.simulation.History.RetentionSet;
@@ -21,6 +22,8 @@ import java.util.stream.LongStream;
 final class AcknowledgedAppendsAreDurable implements Invariant {
     @Override
     public void checkHistory(History history) {
+        List<LiveLogRetired> retiredCopies = history.getEvents(LiveLogRetired.class);
+        require(retiredCopies.isEmpty(), "a bucket was retired with live log chunks: %s", retiredCopies);
         for (History segment : history.splitBySegment()) {
             NavigableMap<Long, Acknowledged> appends = segment.indexAppendsByOffset();
             segment.getEvents(Delivered.class).forEach(delivery -> checkBytes(delivery, appends));

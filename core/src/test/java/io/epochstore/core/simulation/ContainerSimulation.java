@@ -65,6 +65,7 @@ final class ContainerSimulation {
     private final RequestRouter router;
     private final StoreMonitor monitor;
     private final RunContext run;
+    private long fencedCreateCount;
 
     private ContainerSimulation(
             Simulation simulation,
@@ -118,6 +119,10 @@ final class ContainerSimulation {
         takeOverOnNewNode();
         workload.startClients();
         faults.injectFaults(run);
+        if (!history.getEvents(History.LiveLogRetired.class).isEmpty()) {
+            // An invariant has failed, and takeovers that wait for those chunks would exhaust the event limit.
+            return;
+        }
         // A takeover would hide an owner that the faults have left blocked, so half of the runs keep their owners.
         if (choices.drawOneIn(2)) {
             takeOverOnNewNode();
@@ -205,7 +210,8 @@ final class ContainerSimulation {
     /** Half of the runs rely on background work alone, and the others request collection and an audit. */
     private void awaitCollection() {
         if (choices.drawOneIn(2)) {
-            awaitBackgroundCollection();
+            store.addObserver(this::countFencedCreate);
+            waitUntil("collect in the background", this::isStoreCollected);
         } else {
             // One audit is complete only if no zombie writes after its listing.
             waitUntil("zombies terminate", this::probeZombies);
@@ -214,35 +220,24 @@ final class ContainerSimulation {
                 context.callContainer(Container::collectNow);
                 context.callContainer(container -> container.auditNow(Format.FIRST_EPOCH));
             });
-            recordStoreCheck(true);
         }
+        recordStoreCheck(true);
         findDataKeys().forEach(key -> history.addEvent(new DataRemained(key.format())));
     }
 
-    /** A zombie can write between the wait and the final check. The audit must then collect that object too. */
-    private void awaitBackgroundCollection() {
-        Set<String> checkedKeys = new TreeSet<>();
-        boolean settled = false;
-        while (!settled) {
-            boolean collected = waitUntil("collect in the background", () -> {
-                checkedKeys.clear();
-                checkedKeys.addAll(store.getBackingStore().getObjects().keySet());
-                return findDataKeys().isEmpty() && !checkStore().hasProblems();
-            });
-            FsckReport report = checkStore();
-            settled = !collected
-                    || report.problems().isEmpty()
-                    || report.problems().stream()
-                            .anyMatch(problem ->
-                                    checkedKeys.contains(problem.subject()) || !isInFencedEpoch(problem.subject()));
-            history.addEvent(new StoreChecked(report, settled, simulation.getElapsedTime()));
-        }
+    /** The check reads a copy, so its result is outdated if a zombie has created a chunk meanwhile. */
+    private boolean isStoreCollected() {
+        long initialCreateCount = fencedCreateCount;
+        return findDataKeys().isEmpty() && !checkStore().hasProblems() && fencedCreateCount == initialCreateCount;
     }
 
-    private boolean isInFencedEpoch(String key) {
-        return ChunkKey.parse(key)
-                .filter(chunk -> chunk.epoch() < cluster.getLatestEpoch(chunk.containerId()))
-                .isPresent();
+    private void countFencedCreate(StoreRequest request) {
+        if (request.operation() == StoreRequest.Operation.CREATE
+                && ChunkKey.parse(request.key())
+                        .filter(key -> key.epoch() < cluster.getLatestEpoch(key.containerId()))
+                        .isPresent()) {
+            fencedCreateCount++;
+        }
     }
 
     /** Sends each zombie a query, which must make it terminate. Returns true if there was no zombie. */

@@ -152,6 +152,9 @@ final class History {
     /** A check of a copy of the store; {@code settled} means that collection should have finished. */
     record StoreChecked(FsckReport report, boolean settled, Duration elapsedTime) implements Event {}
 
+    /** A copy of a live log chunk in a bucket whose retirement has completed. */
+    record LiveLogRetired(String key) implements Event {}
+
     /** A log, pack or segment chunk that outlived all segments. */
     record DataRemained(String key) implements Event {}
 

@@ -45,6 +45,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,6 +163,7 @@ public final class SimulatedBuckets {
             if (latestRecord.getState(index) == State.RETIRING && choices.drawOneIn(3) && !isNeeded(index, run)) {
                 latestRecord = editor.completeRetirement(index);
                 run.history().getRarePaths().add(RarePath.LOG_BUCKET_RETIRED);
+                run.scheduler().start("check-retirement", () -> recordLiveLogCopies(index, run));
             }
         }
     }
@@ -244,14 +246,33 @@ public final class SimulatedBuckets {
 
     private boolean isNeeded(int bucket, RunContext run) {
         try {
-            return run.cluster().getContainerIds().stream()
-                    .map(containerId ->
-                            new ContainerStore(run.store().getBackingStore(), cluster.clusterId(), containerId))
-                    .map(store -> new ContainerInspector(store, operator, new BlockCache(0)))
+            return streamInspectors(run)
                     .anyMatch(inspector -> RetirementCheck.needsBucket(inspector, bucket, latestRecord.number()));
         } catch (CorruptObjectException _) {
             return true;
         }
+    }
+
+    private void recordLiveLogCopies(int retiredBucket, RunContext run) {
+        try {
+            streamInspectors(run)
+                    .map(ContainerInspector::getVersion)
+                    .flatMap(version -> version.liveLog().stream()
+                            .flatMap(chunk -> version
+                                    .journal()
+                                    .listLogCopies(chunk.getHeader().key())
+                                    .stream()))
+                    .filter(copy -> copy.bucket() == retiredBucket)
+                    .forEach(copy -> run.history().addEvent(new History.LiveLogRetired(copy.format())));
+        } catch (CorruptObjectException _) {
+            // An injected loss hides the live log. The store checks omit the retired bucket, and so still cover it.
+        }
+    }
+
+    private Stream<ContainerInspector> streamInspectors(RunContext run) {
+        return run.cluster().getContainerIds().stream()
+                .map(containerId -> new ContainerStore(run.store().getBackingStore(), cluster.clusterId(), containerId))
+                .map(store -> new ContainerInspector(store, operator, new BlockCache(0)));
     }
 
     /** Returns whether {@code key} is in a bucket that the operator may have emptied. */
