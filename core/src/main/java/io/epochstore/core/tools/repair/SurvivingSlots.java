@@ -57,7 +57,8 @@ final class SurvivingSlots<T> {
     /** What a slot holds, and which of its copies were seen to hold that. */
     private record Observed<T>(Slot<T> slot, List<? extends SystemChunkKey> copies) {}
 
-    /** What differs between a journal and a log. {@code seal} creates the given seal, or else reads the slot. */
+    /** What differs between a journal and a log. {@code seal} creates the fence, reads the slot, and seals it unless it is
+     * written. A defective store could replace a slot that has committed since an earlier read. */
     private record SlotAccess<T>(
             LongFunction<List<? extends SystemChunkKey>> listCopies,
             LongFunction<Observed<T>> read,
@@ -96,7 +97,10 @@ final class SurvivingSlots<T> {
                             fences.ensureCreated(
                                     store, FenceKey.ofJournal(store.containerId(), epoch, placement.journalBucket()));
                             return new Observed<>(
-                                    SlotWriter.sealSlot(store, keys.apply(offset), seal, () -> read.apply(offset)),
+                                    read.apply(offset) instanceof Slot.Written<JournalRecord> written
+                                            ? written
+                                            : SlotWriter.sealSlot(
+                                                    store, keys.apply(offset), seal, () -> read.apply(offset)),
                                     List.of(keys.apply(offset)));
                         }));
     }
@@ -128,9 +132,12 @@ final class SurvivingSlots<T> {
         List<LogKey> surviving =
                 copies.stream().filter(copy -> !retired.contains(copy)).toList();
         int majority = LogQuorum.computeMajority(copies.size());
-        return retired.size() >= majority
-                ? new Observed<>(new Slot.Sealed<>(0), retired.subList(0, majority))
-                : toObserved(quorum.sealSlot(surviving, seal, fences));
+        if (retired.size() >= majority) {
+            return new Observed<>(new Slot.Sealed<>(0), retired.subList(0, majority));
+        }
+        quorum.createFence(surviving, fences);
+        LogQuorum.Observation stored = quorum.readAllCopies(surviving);
+        return toObserved(stored.slot() instanceof Slot.Written ? stored : quorum.sealSlot(surviving, seal, fences));
     }
 
     private static Observed<StoredLogHeader> toObserved(LogQuorum.Observation observation) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.EpochKey;
@@ -12,9 +14,12 @@ import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Repairs that are interrupted, or that race with each other and with nodes. */
@@ -126,6 +131,51 @@ class RepairConcurrencyTest {
                 damaged.checkContainer(node.container(), cluster.await(repair.reports()));
             });
         }
+    }
+
+    /** The owner commits between the repair's listing and its fence, and the store accepts a create of an existing key. */
+    @ParameterizedTest
+    @CsvSource({"0, /fence/O0, true", "3, /fence/O1, false"})
+    void repairOverwritesNoCommittedSlot(int logBucketCount, String fenceKeyPart, boolean collectsLog) {
+        RepairCluster.runScenario(0, new RepairCluster.Layout(1, logBucketCount), cluster -> {
+            Container owner = cluster.startServingNode().container();
+            long segmentId = cluster.await(owner.createSegment("truck", RetentionPolicy.KEEP_ALL, 0))
+                    .segmentId();
+            var writer = new ModelSegment.Writer(new WriterKey(segmentId, new UUID(0, 1)));
+            long generation = cluster.openWriter(owner, writer.key).generation();
+            InjectedDamage.inject(cluster, "c3/epoch/E1", InjectedDamage.Kind.FLIP_LAST_BYTE);
+            var fenceSent = new CompletableFuture<Void>();
+            var release = new CompletableFuture<Void>();
+            List<String> overwrittenKeys = new ArrayList<>();
+            cluster.store.setFaultInjector(request -> {
+                if (request.operation() != StoreRequest.Operation.CREATE
+                        || !request.clientName().startsWith("repair")) {
+                    return new StoreFault.None();
+                }
+                if (request.key().contains(fenceKeyPart)) {
+                    fenceSent.complete(null);
+                    return new StoreFault.Hold(release);
+                }
+                if (request.key().matches("c3/E1/(log|journal)/.*")
+                        && cluster.getObjects().containsKey(request.key())) {
+                    overwrittenKeys.add(request.key());
+                }
+                return new StoreFault.OverwriteObject();
+            });
+            RepairCluster.RepairProcess repair = cluster.startRepair();
+            cluster.await(fenceSent);
+            cluster.await(RepairCluster.startAppend(owner, writer.newAppend(generation, 1, "acknowledged")));
+            if (collectsLog) {
+                cluster.await(owner.collectNow());
+            }
+
+            release.complete(null);
+            cluster.await(repair.reports());
+
+            assertThat(cluster.readText(cluster.startServingNode().container(), segmentId, 0, Long.MAX_VALUE))
+                    .isEqualTo("acknowledged");
+            assertThat(overwrittenKeys).isEmpty();
+        });
     }
 
     /** Kills a repair as it sends a PUT, and returns false if it finished earlier. Of its many log seals, few count. */
