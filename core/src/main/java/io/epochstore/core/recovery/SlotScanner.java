@@ -26,7 +26,7 @@ final class SlotScanner<T> {
     /** An interval up to this long is read whole, and not searched further. */
     private static final int SEARCH_RESOLUTION = 32;
 
-    /** Without a hint, the first round probes this many slots at a stride of {@link #SEARCH_RESOLUTION}: all of a log. */
+    /** Without a hint, this many slots above the last content are probed at a stride of {@link #SEARCH_RESOLUTION}. */
     private static final int NEAR_SLOT_COUNT = Format.MAX_LIVE_LOG_CHUNKS;
 
     /** The stride above those slots. It saves more probes than the read of one such interval adds. */
@@ -134,18 +134,24 @@ final class SlotScanner<T> {
                     probed);
             upperBound = probed.ceiling(getTailOffset());
         }
+        // If upperBound is a lost slot, the proof lies within one window above it.
+        long lastOffset = upperBound + Math.max(probeDistance, sequence.getWindow());
+        boolean foundLaterSlot = false;
         if (!chooseLastSlots(getTailOffset(), slotCount, getTailOffset() + probeDistance)
                 .allMatch(offset -> probed.contains(offset) || isOccupied(offset))) {
-            // If upperBound is a lost slot, the proof lies within one window above it.
-            readSlots(chooseLastSlots(
-                    getTailOffset(), slotCount, upperBound + Math.max(probeDistance, sequence.getWindow())));
+            LongStream nearProbes = hasHint
+                    ? LongStream.empty()
+                    : chooseNearProbes(origin, Math.min(limit, upperBound + NEAR_SLOT_COUNT))
+                            .filter(offset -> offset > lastOffset && !probed.contains(offset));
+            readSlots(LongStream.concat(chooseLastSlots(getTailOffset(), slotCount, lastOffset), nearProbes));
+            foundLaterSlot = getTailOffset() > lastOffset + 1;
         }
         // As in rereadProvenSlots, except that proven slots below skipLimit stay unread.
         long skipLimit = getTailOffset() - slotCount;
         readSlots(LongStream.range(
                 Math.max(findFirstUnwritten(), Math.min(provenOffset, skipLimit)), Math.max(provenOffset, skipLimit)));
-        if (corruptions.containsKey(upperBound) && getTailOffset() > upperBound) {
-            // The search took a corrupt slot for a free one.
+        if (foundLaterSlot || (corruptions.containsKey(upperBound) && getTailOffset() > upperBound)) {
+            // The search took a lost or corrupt slot for a free one.
             scanLastSlots(hintOffset, slotCount);
         }
     }
@@ -301,8 +307,12 @@ final class SlotScanner<T> {
     private static LongStream chooseProbesWithoutHint(long origin, long limit) {
         long nearLimit = Math.min(limit, origin + NEAR_SLOT_COUNT);
         return LongStream.concat(
-                Probes.chooseBetween(origin, nearLimit + SEARCH_RESOLUTION, SEARCH_RESOLUTION),
+                chooseNearProbes(origin, nearLimit),
                 Probes.chooseBetween(nearLimit, limit + FAR_RESOLUTION, FAR_RESOLUTION));
+    }
+
+    private static LongStream chooseNearProbes(long origin, long nearLimit) {
+        return Probes.chooseBetween(origin, nearLimit + SEARCH_RESOLUTION, SEARCH_RESOLUTION);
     }
 
     private long clampHint(long hintOffset) {

@@ -15,6 +15,7 @@ import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalProgress;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.EpochKey;
@@ -23,6 +24,7 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
+import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
@@ -408,6 +410,30 @@ class LostTailTest {
                             .isBetween(
                                     owner.length() - (inJournal ? 0L : Format.LOG_WINDOW + 1), (long) owner.length()));
             assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    /** The runs end at three offsets, so that probes at a stride of 96 miss two of them. */
+    @ParameterizedTest
+    @ValueSource(ints = {700, 732, 764})
+    void takeoverRecoversThirtyTwoRecordsAboveALostRunWithoutProgressMarkers(int recordCount) {
+        runScenario(0, new RepairCluster.Layout(1, 0), cluster -> {
+            ContainerStore store = cluster.openStore();
+            JournalState state = new Takeover(store, cluster.environment)
+                    .claim("owner", TakeoverHint.NONE)
+                    .journal();
+            var journal = new JournalWriter(store, cluster.environment, state);
+            while (state.offset() < recordCount) {
+                state = cluster.await(journal.submit(List.of()));
+            }
+            loseSlots(cluster, state.getJournalKey(recordCount + 1), 400, 32);
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/progress/"));
+
+            var takeover = new Takeover(store, cluster.environment);
+            var _ = takeover.claim("next", TakeoverHint.NONE);
+
+            assertThat(takeover.findLatestRecord().orElseThrow().previousJournalEnd())
+                    .isEqualTo(recordCount + 1);
         });
     }
 
