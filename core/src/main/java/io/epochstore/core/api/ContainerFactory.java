@@ -49,6 +49,9 @@ public interface ContainerFactory {
 
     TakeoverUsage getTakeoverUsage();
 
+    /** Call this periodically, so that age retention also ignores a clock step from a time when the node had no container. */
+    void recordWallClock();
+
     /** Returns the load of each bucket that the containers have used. */
     List<StoreScheduler.Load> getStoreLoads();
 }

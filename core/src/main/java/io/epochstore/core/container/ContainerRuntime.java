@@ -166,6 +166,12 @@ public final class ContainerRuntime implements ContainerFactory {
     }
 
     @Override
+    public void recordWallClock() {
+        var _ = node.wallClockHistory()
+                .sampleClocks(node.buckets(), node.config().gc().maxClockSkew());
+    }
+
+    @Override
     public MemoryBudget getAppendBudget() {
         return node.appendMemory().getBudget();
     }

@@ -298,6 +298,23 @@ class WrongClockTest {
     }
 
     @Test
+    void stepThatAllClocksShareExpiresNothingOnNodeThatHadNoContainer() {
+        runScenario(cluster -> {
+            cluster.createContainer("b", TestCluster.CONTAINER_ID).close();
+            cluster.getRuntime("b").recordWallClock();
+            Writer writer = appendBeforeSharedStep(cluster, cluster.openContainer("a"));
+            cluster.getRuntime("b").recordWallClock();
+            cluster.sleepMillis(60_000);
+
+            Container second = cluster.openContainer("b");
+            cluster.sleepMillis(225_000);
+            assertThat(cluster.getStartOffset(second, writer)).isZero();
+            cluster.sleepMillis(30_000);
+            assertThat(cluster.getStartOffset(second, writer)).isEqualTo(4);
+        });
+    }
+
+    @Test
     void stepThatAllClocksShareExpiresNothingOnNewNode() {
         runScenario(cluster -> {
             Container first = cluster.openContainer("a");

@@ -3,6 +3,7 @@ package io.epochstore.server.host;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Queues;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.protocol.v1.DamageReport;
 import io.epochstore.protocol.v1.ErrorReason;
@@ -44,6 +45,7 @@ public final class ContainerHost implements AutoCloseable {
 
     private final Scheduler scheduler;
     private final NodeMetrics metrics;
+    private final ContainerFactory containerFactory;
     private final Queue<TakeoverReport> takeovers =
             Queues.synchronizedQueue(EvictingQueue.create(MAX_TAKEOVER_REPORTS));
     private final List<Runnable> stateListeners = new CopyOnWriteArrayList<>();
@@ -60,6 +62,7 @@ public final class ContainerHost implements AutoCloseable {
     public ContainerHost(HostContext context) {
         this.scheduler = context.scheduler();
         this.metrics = context.metrics();
+        this.containerFactory = context.factory();
         var listener = new SupervisorListener();
         this.supervisors = IntStream.range(
                         0, context.coordinator().getView().assignment().getContainersCount())
@@ -92,6 +95,7 @@ public final class ContainerHost implements AutoCloseable {
 
     /** Measures progress. Each call counts as {@code interval}, so that a pause of the process is no stall. */
     public void onTick(Duration interval) {
+        containerFactory.recordWallClock();
         boolean anyOpened = false;
         for (int containerId = 0; containerId < supervisors.size(); containerId++) {
             ContainerSupervisor supervisor = supervisors.get(containerId);

@@ -2,7 +2,6 @@ package io.epochstore.core.maintenance.retention;
 
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import java.time.Duration;
-import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -25,32 +24,29 @@ public final class ExpiryClock {
 
     /** Returns the earliest of the node's clock and the buckets' clocks, or empty while they disagree. */
     OptionalLong readSafeTimeMillis() {
-        LongSummaryStatistics storeMillis =
-                context.store().buckets().estimateTimesMillis().summaryStatistics();
-        if (storeMillis.getCount() == 0) {
+        WallClockHistory.Sample sample =
+                history.sampleClocks(context.store().buckets(), maxSkew).orElse(null);
+        if (sample == null) {
             return OptionalLong.empty();
         }
-        long nodeNanos = context.environment().clock().nanoTime();
-        long nodeMillis = context.environment().clock().currentTimeMillis();
-        long aheadMillis = nodeMillis - storeMillis.getMin();
-        long behindMillis = storeMillis.getMax() - nodeMillis;
-        long skewMillis = aheadMillis >= behindMillis ? aheadMillis : -behindMillis;
         int containerId = context.store().containerId();
-        if (Math.abs(skewMillis) > maxSkew.toMillis()) {
+        if (sample.exceedsSkew(maxSkew)) {
             if (!skewed.getAndSet(true)) {
                 LOGGER.error(
                         "Container {}: age retention is paused: the node's clock differs from the store's by {} ms (limit {} ms)",
                         containerId,
-                        skewMillis,
+                        sample.skewMillis(),
                         maxSkew.toMillis());
             }
             return OptionalLong.empty();
         }
         if (skewed.getAndSet(false)) {
-            LOGGER.info("Container {}: age retention resumes: the clocks differ by {} ms", containerId, skewMillis);
+            LOGGER.info(
+                    "Container {}: age retention resumes: the clocks differ by {} ms",
+                    containerId,
+                    sample.skewMillis());
         }
-        history.recordTime(nodeNanos, nodeMillis);
-        return OptionalLong.of(Math.min(nodeMillis, storeMillis.getMin()));
+        return OptionalLong.of(sample.earliestMillis());
     }
 
     /** Returns the time before which a commit is older than {@code ageMillis} at the safe time {@code timeMillis}. */

@@ -1,8 +1,12 @@
 package io.epochstore.core.maintenance.retention;
 
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.runtime.Clock;
+import java.time.Duration;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
@@ -19,12 +23,44 @@ public final class WallClockHistory {
     /** The lowest offset of the wall clock since each monotonic time up to the key. Offsets increase with the keys. */
     private final NavigableMap<Long, Long> offsetsByEndMillis = new TreeMap<>();
 
+    /**
+     * One reading of the node's clock and the buckets' clocks.
+     *
+     * @param skewMillis the node's time minus that of the bucket which differs most from it
+     */
+    public record Sample(long earliestMillis, long skewMillis) {
+        boolean exceedsSkew(Duration maxSkew) {
+            return Math.abs(skewMillis) > maxSkew.toMillis();
+        }
+    }
+
     public WallClockHistory(Clock clock) {
         this.clock = clock;
     }
 
+    /**
+     * Compares the wall clock with the clocks of {@code buckets}, and records it if all are within {@code maxSkew}. Makes no
+     * request, and returns empty before the first response of a bucket.
+     */
+    public Optional<Sample> sampleClocks(BucketDirectory buckets, Duration maxSkew) {
+        LongSummaryStatistics storeMillis = buckets.estimateTimesMillis().summaryStatistics();
+        if (storeMillis.getCount() == 0) {
+            return Optional.empty();
+        }
+        long nodeNanos = clock.nanoTime();
+        long nodeMillis = clock.currentTimeMillis();
+        long aheadMillis = nodeMillis - storeMillis.getMin();
+        long behindMillis = storeMillis.getMax() - nodeMillis;
+        var sample = new Sample(
+                Math.min(nodeMillis, storeMillis.getMin()), aheadMillis >= behindMillis ? aheadMillis : -behindMillis);
+        if (!sample.exceedsSkew(maxSkew)) {
+            recordTime(nodeNanos, nodeMillis);
+        }
+        return Optional.of(sample);
+    }
+
     /** Records a wall-clock time with which the store agrees. It was read after the monotonic time {@code timeNanos}. */
-    synchronized void recordTime(long timeNanos, long wallMillis) {
+    private synchronized void recordTime(long timeNanos, long wallMillis) {
         long offsetMillis = wallMillis - TimeUnit.NANOSECONDS.toMillis(timeNanos);
         offsetsByEndMillis.values().removeIf(earlierMillis -> earlierMillis > offsetMillis);
         Map.Entry<Long, Long> last = offsetsByEndMillis.pollLastEntry();
