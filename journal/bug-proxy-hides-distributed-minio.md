@@ -4,6 +4,6 @@
 - **Symptom:** nodes served from distributed MinIO, which can lose acknowledged appends, if a proxy blocked `/minio/`.
 - **Cause:** every response to `GET /minio/grid/v1` other than an empty 403 counted as proof of a single server.
 - **Fix:** only an S3 error document with MinIO's headers is that proof. Any other response refuses the store, and names the route to forward.
-  A proxy that removes `Server` and `X-Amz-Id-2` from all responses still hides that the server is MinIO.
+  If a proxy removes `Server` and `X-Amz-Id-2`, the `HostId` in the error document for an absent key identifies MinIO.
 - **Cost:** a single server behind such a proxy is refused too.
-- **Test:** `MinioDetectorTest.reportsMinioBehindAProxyThatHidesItsMode`.
+- **Test:** `MinioDetectorTest.reportsMinioBehindAProxyThatHidesItsMode` and `recognizesMinioBehindAProxyThatRemovesItsHeaders`.

@@ -1,5 +1,7 @@
 package io.epochstore.objectstore.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -10,8 +12,10 @@ final class MinioDetector {
     /** MinIO has this route only in distributed mode. Otherwise its S3 API answers, with an error document. */
     static final String DISTRIBUTED_MODE_PATH = "/minio/grid/v1";
 
-    /** MinIO's host id is a SHA-256 digest. Unlike the Server header, it passes through a reverse proxy. */
+    /** MinIO's host id is a SHA-256 digest. A proxy may remove its header, but error documents repeat it. */
     private static final Pattern HOST_ID_SYNTAX = Pattern.compile("\\p{XDigit}{64}");
+
+    private static final Pattern HOST_ID_ELEMENT = Pattern.compile("<HostId>" + HOST_ID_SYNTAX.pattern() + "</HostId>");
 
     enum Mode {
         SINGLE_SERVER,
@@ -31,7 +35,12 @@ final class MinioDetector {
     static boolean isMinio(FullHttpResponse response) {
         HttpHeaders responseHeaders = response.headers();
         return responseHeaders.get(HttpHeaderNames.SERVER, "").startsWith("MinIO")
-                || HOST_ID_SYNTAX.matcher(responseHeaders.get("x-amz-id-2", "")).matches();
+                || HOST_ID_SYNTAX.matcher(responseHeaders.get("x-amz-id-2", "")).matches()
+                || (response.status().code() >= 400
+                        && !responseHeaders.contains("x-amz-id-2")
+                        && HOST_ID_ELEMENT
+                                .matcher(response.content().toString(UTF_8))
+                                .find());
     }
 
     /** Decodes the response to a GET of {@link #DISTRIBUTED_MODE_PATH}. */

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The responses have the status, headers and form of body that MinIO 2025-01-20 gives. */
 class MinioDetectorTest {
@@ -43,6 +44,22 @@ class MinioDetectorTest {
             server.setResponse(404, "<Error><Code>NoSuchKey</Code></Error>", "X-Amz-Id-2: " + "0".repeat(64));
 
             assertThat(stores.findUnsafeServers()).singleElement().asString().contains("may be on distributed MinIO");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recognizesMinioBehindAProxyThatRemovesItsHeaders(boolean distributed) throws IOException {
+        String errorFormat = "<Error><Code>%s</Code><HostId>" + "0".repeat(64) + "</HostId></Error>";
+        try (var server = new FixedResponseServer();
+                S3Stores stores = openStores(server)) {
+            server.setResponse(
+                    distributed ? 403 : 404, distributed ? "" : errorFormat.formatted("NoSuchBucket"), "Server: nginx");
+            server.retainResponse("/minio/");
+            server.setResponse(404, errorFormat.formatted("NoSuchKey"), "Server: nginx");
+
+            assertThat(stores.findUnsafeServers()).hasSize(distributed ? 1 : 0);
+            assertThat(stores.getBuckets().getFirst().locksKeyDuringUpload()).isTrue();
         }
     }
 
