@@ -1,8 +1,8 @@
 package io.epochstore.core.container;
 
 import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableKey;
@@ -77,8 +77,15 @@ final class OwnerObjectStore extends ForwardingObjectStore {
                 }
             }
             // Blocks throughout an outage of the bucket, which therefore fails only one round.
-            var _ = session.exists(ClusterRecord.KEY);
+            var _ = session.exists(getProbeKey(key));
         }
+    }
+
+    /** Returns a key with the prefix and bucket of {@code key}, since a store can throttle or fail a single prefix. */
+    private static String getProbeKey(String key) {
+        ChunkKey chunk = ChunkKey.parse(key).orElseThrow();
+        return FenceKey.ofJournal(chunk.containerId(), chunk.epoch(), chunk.bucket())
+                .format();
     }
 
     /** Excludes the records and slots that decide fencing and commits. */

@@ -58,6 +58,27 @@ class PersistentStoreFaultTest {
     }
 
     @Test
+    void readOutlastsAnOutageOfItsContainersPrefix() {
+        TestCluster.runScenario(cluster -> {
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.append(owner, writer.newAppend(1, "one"));
+            cluster.await(owner.collectNow());
+            Container next = cluster.openContainer("next");
+            long endMillis = cluster.simulation.getTimeMillis() + 60_000;
+            cluster.injectFault(
+                    request -> request.key().startsWith("c3/") && cluster.simulation.getTimeMillis() < endMillis,
+                    TestCluster.TRANSIENT_FAILURE);
+            CompletableFuture<String> read =
+                    cluster.environment.scheduler().fork("read", () -> cluster.readAll(next, writer));
+            cluster.sleepMillis(50_000);
+
+            assertThat(next.getStatus().damage().objects()).isEmpty();
+            assertThat(cluster.await(read)).isEqualTo("one");
+        });
+    }
+
+    @Test
     void objectStaysReportedWhileOnlyGetsOfItsStartFail() {
         TestCluster.runScenario(
                 ContainerConfig.DEFAULT,

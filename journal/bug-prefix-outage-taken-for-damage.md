@@ -1,0 +1,8 @@
+# An outage of a container's prefix was taken for an unreadable chunk
+
+- **Found by** the container simulation (`ContainerRecoversFromFaults`), whose outages spare the keys that belong to no container.
+- **Symptom:** an outage of 8 s or more failed requests with "its GETs fail while its bucket answers others", and the status named an intact chunk.
+- **Cause:** [the test for an outage](bug-unreadable-object-taken-for-outage.md) read the cluster record. A store that partitions by prefix can answer that during the outage.
+- **Fix:** the owner reads a key of the chunk's own epoch instead.
+- **Cost:** none.
+- **Test:** `PersistentStoreFaultTest.readOutlastsAnOutageOfItsContainersPrefix`.
