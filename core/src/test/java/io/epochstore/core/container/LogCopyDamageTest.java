@@ -114,6 +114,26 @@ class LogCopyDamageTest {
     }
 
     @Test
+    void corruptCopiesBesideAnUnreachableOneAreReportedAsCorrupt() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            appendAndStop(cluster, owner, writer);
+            cluster.findKeys("c3/E1/log/O2.").forEach(key -> corruptPayload(cluster, key));
+            Container next = cluster.openContainer("next");
+            cluster.await(next.checkpointNow());
+            buckets.loseBucket(1);
+            cluster.injectFault(request -> request.key().endsWith(".b1"), TRANSIENT_FAILURE);
+            cluster.sleepMillis(20_000);
+
+            assertThatThrownBy(() -> cluster.readAll(next, writer))
+                    .hasMessageFindingMatch("c3/E1/log/O2.b[23] is corrupt");
+            cluster.clearFaults();
+        });
+    }
+
+    @Test
     void damagedExtentIsCompactedWithoutTheBucketThatItNames() {
         runScenario(cluster -> {
             SimulatedBuckets buckets = cluster.useBuckets(1, 3);

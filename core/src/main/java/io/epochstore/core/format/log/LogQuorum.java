@@ -55,6 +55,12 @@ public record LogQuorum(
      */
     public record Observation(Slot<StoredLogHeader> slot, List<LogKey> copies) {}
 
+    /** Runs while only a bucket that does not answer can have an intact copy. It ends the read by throwing. */
+    public interface BlockedReadHandler {
+        /** Receives the failure of a corrupt copy in another bucket, if there is one. */
+        void handleBlockedRead(Optional<RuntimeException> corruption);
+    }
+
     public LogQuorum(ContainerStore store, Scheduler scheduler) {
         this(store, scheduler, LogReader::readSlot);
     }
@@ -179,14 +185,14 @@ public record LogQuorum(
      * Like {@link LogReader#readChunk}, from any intact copy. It fails only after every bucket has answered, and until then
      * runs {@code onBlocked} between attempts.
      */
-    public Optional<LogChunk> readChunk(LogHeader header, List<LogKey> copies, Runnable onBlocked) {
+    public Optional<LogChunk> readChunk(LogHeader header, List<LogKey> copies, BlockedReadHandler onBlocked) {
         return readIntactCopy(
                 copies, (bucket, copy) -> new LogReader(bucket).readChunk(header, copy), LogChunk::close, onBlocked);
     }
 
     /** Like {@link #readChunk}, for {@link LogReader#readPayload}. Each append may come from a different copy. */
     public Optional<ByteBuf> readPayload(
-            SegmentOperations segment, List<LogKey> copies, long offset, int length, Runnable onBlocked) {
+            SegmentOperations segment, List<LogKey> copies, long offset, int length, BlockedReadHandler onBlocked) {
         try {
             return readIntactCopy(
                     copies,
@@ -217,8 +223,11 @@ public record LogQuorum(
         Supplier<CorruptObjectException> missing =
                 () -> CorruptObjectException.forMissingObject(header.key(), "an earlier read found it present");
         try (LogChunk chunk = readIntactCopy(
-                        copies, (bucket, copy) -> readWithEnvelope(bucket, header, copy), LogChunk::close, () -> {
-                            throw missing.get();
+                        copies,
+                        (bucket, copy) -> readWithEnvelope(bucket, header, copy),
+                        LogChunk::close,
+                        corruption -> {
+                            throw corruption.orElseGet(missing);
                         })
                 .orElseThrow(missing)) {
             SlotWriter.writeSlot(store, target, chunk.bytes());
@@ -285,15 +294,19 @@ public record LogQuorum(
             List<LogKey> copies,
             BiFunction<ContainerStore, LogKey, Optional<T>> read,
             Consumer<T> release,
-            Runnable onBlocked) {
+            BlockedReadHandler onBlocked) {
         while (true) {
+            Optional<RuntimeException> corruption;
             try (var requests = prepareRequests(copies, read, result -> result.ifPresent(release))) {
                 Optional<LogKey> found = findContent(requests, Optional::isPresent, /* awaitsLastCopy= */ true);
                 if (found.isPresent() || !mayHaveIntactCopy(requests, copies.size())) {
                     return takeContent(requests, found);
                 }
+                corruption = requests.getFailures().stream()
+                        .filter(LogQuorum::isCorruption)
+                        .findFirst();
             }
-            onBlocked.run();
+            onBlocked.handleBlockedRead(corruption);
             scheduler.sleep(LAST_COPY_TIMEOUT);
         }
     }

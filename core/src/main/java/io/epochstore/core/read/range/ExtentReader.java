@@ -78,8 +78,8 @@ public final class ExtentReader {
             SegmentOperations section = header.findSegment(segmentId)
                     .filter(found -> found.startOffset() <= offset && offset + length <= found.getEndOffset())
                     .orElseThrow(() -> new CorruptObjectException(key, "its header lacks the appends of an extent"));
-            bytes = log.readPayload(section, copies, offset, length, () -> {
-                throw missing.get();
+            bytes = log.readPayload(section, copies, offset, length, corruption -> {
+                throw corruption.orElseGet(missing);
             });
         }
         return bytes.orElseThrow(missing);

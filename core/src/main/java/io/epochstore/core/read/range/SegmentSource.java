@@ -137,7 +137,7 @@ final class SegmentSource implements ReadSource {
                             context.listLogCopies(chunk.getHeader().key()),
                             offset,
                             length,
-                            () -> throwIfCollected(chunk))
+                            _ -> throwIfCollected(chunk))
                     .orElseThrow(chunk::newMissingException);
         } catch (CorruptObjectException failure) {
             throw UnreadableRangeException.withDefaultRange(

@@ -71,7 +71,7 @@ public record RangeReader(ContainerStore store, Scheduler scheduler) {
     private ByteBuf readPayload(StoredRange.Logged range, long offset, int length) {
         LogKey key = range.copies().getFirst();
         return new LogQuorum(store, scheduler)
-                .readPayload(range.operations(), range.copies(), offset, length, () -> {
+                .readPayload(range.operations(), range.copies(), offset, length, _ -> {
                     throw CorruptObjectException.forRefusedRead(
                             key.format(),
                             new ObjectStoreException(

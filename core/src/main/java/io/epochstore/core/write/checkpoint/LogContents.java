@@ -80,9 +80,9 @@ final class LogContents implements AutoCloseable {
         LogHeader header = chunk.getHeader();
         var reader = new LogQuorum(context.store(), context.getScheduler());
         try {
-            addChunk(context.rereadOnFailure(
-                    () -> reader.readChunk(header, context.listLogCopies(header.key()), context::throwIfSuperseded)
-                            .orElseThrow(chunk::newMissingException)));
+            addChunk(context.rereadOnFailure(() -> reader.readChunk(
+                            header, context.listLogCopies(header.key()), _ -> context.throwIfSuperseded())
+                    .orElseThrow(chunk::newMissingException)));
         } catch (CorruptObjectException failure) {
             var content = new LogChunk(header, readUnverified(header));
             addChunk(content);
