@@ -1,14 +1,28 @@
-# Two lost objects permit two owners of one epoch (open)
+# Two lost objects permit two owners of one epoch (partly open)
 
 **Found by** a model's review, and reproduced in a model and a simulated test.
 
 **Symptom.** The store loses an epoch record and that epoch's journal slot 1 while a contender for the epoch is paused. The contender
 creates both again, and serves beside the owner.
 
-**Cause.** These are the only objects that an idle owner has written. Without them the store is exactly as before the claim, so no request
-can distinguish the two cases, and a contender must succeed in the first. A third object would only move the limit to three losses.
-`model/bucket_loss.pml` verifies the loss of the record alone, and fails with both (`UNSAFE_FIRST_SLOT_LOST_TOO`).
+**Cause.** A claimant relied on these two creates alone. The first analysis proved that no fix exists for an idle owner, and overlooked that the
+contender also served beside an owner that had written thousands of objects, or had a successor.
+
+**Fix.** While it writes slot 1, a claimant reads journal slot 2, log slot 0 and the next epoch's record, and stops if one exists. Each of the first two is collected only after
+the next exists. In a store of one bucket, an owner that has acknowledged anything has therefore left one of them.
+
+**Cost.** Up to three GETs for each claim or handoff, in the round of that PUT.
+
+**Still open.**
+
+- *An owner that has written nothing else.* Without the two objects, the store is exactly as before the claim. No request can distinguish the two cases, and a
+  contender must succeed in the first. A third object would only move the limit to three losses.
+- *Later slots in other buckets.* Only the lost objects and the snapshots in that journal name the owner's buckets. A claimant would have to wait for every bucket, so one outage would stop all
+  takeovers. It reads only the record's bucket. Its refusal would not suffice either, since the next takeover follows the second record to other buckets.
+- *Reads that precede the owner's writes.* The claimant's PUT of slot 1, or one of its reads, can be delayed beyond the others. Ordering them takes three more rounds in
+  each takeover, which is already [near its bound](failing-simulation-seeds.md). This was not built.
 
 Records of formats 1 and 2 have no confirmation, but no contender for them remains: the upgrade stops all earlier nodes.
 
-**Test.** `LogLossTest.secondClaimantDoesNotServeAfterTheLossOfTheRecordAndItsFirstJournalSlot`, an expected failure.
+**Tests.** `LogLossTest.secondClaimantDoesNotServeAnEpochThatHasAcknowledgedAppends`, `model/used_epoch.pml` and the mutant `serve-used-epoch`.
+The expected failure is `LogLossTest.secondClaimantDoesNotServeAfterTheLossOfTheRecordAndItsFirstJournalSlot`.

@@ -167,7 +167,9 @@ final class EpochTransition {
 
             var _ = RequestClass.APPEND.call(() -> warmUpTables(state.journal()));
 
-            tasks.await(journal.confirmClaim(takeover.getAttemptId()));
+            CompletableFuture<JournalState> confirmation = journal.confirmClaim(takeover.getAttemptId());
+            takeover.verifyEpochUnused(state.journal());
+            tasks.await(confirmation);
             // After a fallback to a takeover, another owner may have deleted names in the granted epoch.
             List<Long> minimumNameVersions = grant != null
                             && takeover.getAttemptId().equals(grant.position().attemptId())

@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -319,6 +320,27 @@ public final class Takeover {
     /** Returns the record of the latest epoch, if any. Reads no log, and writes nothing. */
     public Optional<EpochRecord> findLatestRecord() {
         return store.rereadOnFailure(() -> epochs.findLatest(TakeoverHint.NONE));
+    }
+
+    /**
+     * Excludes an earlier owner of the claimed epoch, whose record and journal slot 1 the store has lost. Must precede all
+     * writes of this claimant except those two. Reads only their bucket, so that a claim waits for no other.
+     *
+     * @throws FencedException if the epoch of {@code firstVersion} already has a later slot or a successor
+     */
+    public void verifyEpochUnused(JournalState firstVersion) {
+        long epoch = firstVersion.epoch();
+        int recordBucket = store.buckets().locate(new EpochKey(store.containerId(), epoch).format());
+        List<ChunkKey> keys = Stream.<ChunkKey>of(
+                        firstVersion.getJournalKey(JournalState.FIRST_SLOT + 1),
+                        firstVersion.listLogCopies(0).getFirst(),
+                        new EpochKey(store.containerId(), epoch + 1))
+                .filter(key -> store.buckets().locate(key.format()) == recordBucket)
+                .toList();
+        int firstPresent = store.rereadOnFailure(() -> epochs.probeKeys(keys)).indexOf(true);
+        if (firstPresent >= 0) {
+            throw new FencedException(keys.get(firstPresent), "another process has used or ended the claimed epoch");
+        }
     }
 
     /** Returns the attempt id of the latest successful {@link #claim}. */

@@ -67,6 +67,9 @@ class EpochTransitionTest {
                             "READ c3/E1/fence/O1",
                             "CREATE c3/epoch/E2",
                             "CREATE c3/E2/journal/O1",
+                            "READ c3/E2/journal/O2",
+                            "READ c3/E2/log/O0",
+                            "READ c3/epoch/E3",
                             "CREATE c3/E2/log/O0",
                             "READ c3/E2/fence/O0",
                             "READ c3/E2/fence/O1");

@@ -16,6 +16,7 @@ import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,6 +146,37 @@ class LogLossTest {
             KnownBug.expectFailure(
                     "bug-two-owners-after-two-losses",
                     () -> assertThat(isServing).isFalse());
+        });
+    }
+
+    /** Of the keys that the second claimant reads, only {@code remainingKey} exists. */
+    @ParameterizedTest
+    @ValueSource(strings = {"c3/E1/log/O0", "c3/E1/journal/O2", "c3/epoch/E2"})
+    void secondClaimantDoesNotServeAnEpochThatHasAcknowledgedAppends(String remainingKey) {
+        runScenario(cluster -> {
+            CompletableFuture<Void> release = cluster.holdCreates("late", "/epoch/");
+            Container late = cluster.createContainer("late", TestCluster.CONTAINER_ID);
+            CompletableFuture<Boolean> opened = late.open(TakeoverHint.NONE).handle((_, failure) -> failure == null);
+            cluster.sleepMillis(1000);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.append(owner, writer.newAppend(1, "acknowledged"));
+            if (!remainingKey.contains("/log/")) {
+                cluster.await(owner.collectNow());
+            }
+            if (remainingKey.contains("/epoch/")) {
+                cluster.await(cluster.openContainer("next").collectNow());
+            }
+            assertThat(Stream.of("c3/E1/log/O0", "c3/E1/journal/O2", "c3/epoch/E2")
+                            .filter(cluster.getObjects()::containsKey))
+                    .containsExactly(remainingKey);
+            assertThat(cluster.getObjects().remove("c3/epoch/E1")).isNotNull();
+            assertThat(cluster.getObjects().remove("c3/E1/journal/O1")).isNotNull();
+
+            release.complete(null);
+
+            assertThat(cluster.await(opened)).isFalse();
+            assertThat(cluster.readAll(cluster.openContainer("last"), writer)).isEqualTo("acknowledged");
         });
     }
 

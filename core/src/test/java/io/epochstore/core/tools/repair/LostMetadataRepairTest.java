@@ -10,6 +10,9 @@ import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.metadata.Counter;
+import io.epochstore.core.format.metadata.Table;
+import io.epochstore.core.format.table.SalvagedChunk.KeyRange;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
@@ -193,8 +196,13 @@ class LostMetadataRepairTest {
     void lostSuspectIntervalsClearAnAgeLimit() {
         RepairTest.runScenario((cluster, fixture) -> {
             fixture.collectGarbage();
-            String key =
-                    cluster.recoverVersion().journal().tables().getFirst().key().format();
+            String key = cluster.recoverVersion().journal().tables().stream()
+                    .filter(table -> new KeyRange(table.firstKey(), table.lastKey())
+                            .overlapsPrefix(Table.COUNTERS.encodeKey(Counter.SUSPECT_INTERVAL_CODE)))
+                    .findFirst()
+                    .orElseThrow()
+                    .key()
+                    .format();
             var ageLimit = new RetentionPolicy(3_600_000, 0);
             cluster.await(fixture.owner.container().setRetention(fixture.segmentId, ageLimit));
             fixture.collectGarbage();
