@@ -17,3 +17,4 @@ An independent model tester of the operator's tools showed the same with `rclone
 It does not cover a test cluster beside a *running* original, which is fixed. A node that requests the store for another ZooKeeper repeats the request in each
 added bucket, where the original's nodes refuse it (`StoreIdentityTest.snapshotAtTheOriginalEndpointUsesTheAddedBucketOnlyAfterTheOriginalStops`). That costs each node one GET
 for each added bucket every 2 s. Nobody refuses if the original is stopped or lacks its ZooKeeper, if no shared bucket answers within 15 s, or if ZooKeeper's data was copied too.
+The last case has the expected failure `StoreIdentityTest.snapshotWithACopyOfZooKeeperDoesNotUseTheAddedBucketOfTheRunningOriginal`: both clusters have one ensemble id, so neither sends a request.

@@ -11,11 +11,11 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Recent copy serves after a crash of all nodes | Partly open | [Fixed](bug-outdated-copy-serves.md) at another endpoint, [open](bug-snapshot-at-original-endpoint.md) at the original's URI |
 | Old copy serves with an empty ZooKeeper | Partly open | The same two files |
 | Cluster on a copy uses the original's added buckets | Partly open | [Fixed](bug-snapshot-uses-original-buckets.md), [except at the original's URI](bug-snapshot-at-original-endpoint.md) |
-| Lost permanent log seal | [Fixed](bug-lost-log-seal.md) | Also [with a second loss in the journal](bug-lost-log-seal-and-journal-slot.md), and for [overwritten seals](bug-minio-read-error-overwrites-seal.md) |
-| Two owners of one epoch | [Open](bug-two-owners-after-two-losses.md) | Reproduced in a simulated test |
+| Lost permanent log seal | [Fixed](bug-lost-log-seal.md) | Also [with a second loss in the journal](bug-lost-log-seal-and-journal-slot.md), and for [overwritten seals](bug-minio-read-error-overwrites-seal.md). [Open](bug-lost-seals-and-fences.md) if the fences are lost too |
+| Two owners of one epoch | [Partly open](bug-two-owners-after-two-losses.md) | Fixed if the record's bucket has a later slot of the epoch |
 | Replaced epoch record unprotects seals | [Fixed](bug-replaced-record-unprotects-seals.md) | |
 | Run of lost slots passes for the end | [Partly open](bug-lost-run-of-slots.md) | Fixed for one run of any length. Open if the records of the progress are lost too |
-| Distributed MinIO passes the store check behind a proxy | [Fixed](bug-proxy-hides-distributed-minio.md) | Unless the proxy also removes the headers that identify MinIO |
+| Distributed MinIO passes the store check behind a proxy | [Fixed](bug-proxy-hides-distributed-minio.md) | Also if the proxy removes the headers that identify MinIO |
 | Bucket settings are checked only at start-up | [Fixed](bug-unchecked-buckets.md) | Except for a bucket that is accepted as unsafe |
 | Tools read one copy of a damaged extent | [Fixed](bug-repair-ignores-intact-copies.md) | |
 | `repair` makes a temporary absence permanent | [Fixed](bug-repair-gives-up-absent-object.md) | Unless listings omit the object too |
@@ -23,8 +23,8 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A lost last checkpoint of format 1 or 2 without appends undoes a seal | [Fixed](bug-lost-checkpoint-without-appends.md) | |
 | A container stays closed after a lossless repair | [Fixed](bug-lossless-repair-needs-seals.md) | Unless every record that shows the checkpoint's end is lost |
 | Retention continues after an acknowledged pause | [Fixed](bug-truncation-after-pause.md) | |
-| Older resumption supersedes a retention pause | Partly open | [A superseded pause now fails](bug-truncation-after-pause.md). A pause by a build before 0.1.0, after a rollback, was not tried |
-| Two equally wrong clocks | [Partly open](bug-shared-clock-error.md) | Open for a node that gets its first container after the step |
+| Older resumption supersedes a retention pause | No bug in a release | It takes a pause by a build that writes only to ZooKeeper. Every release, from 0.1.0 on, merges the stored update count at its start and before each update, and then stores the pause. [A superseded pause fails](bug-truncation-after-pause.md) |
+| Two equally wrong clocks | [Partly open](bug-shared-clock-error.md) | Open for a node that starts after the step |
 | **Wrong answers** | | |
 | Stale read after two wrong 404s | [Fixed](bug-next-epoch-probed-by-one-key.md) | It now takes three wrong responses, for two keys |
 | Other probes of the next epoch trust one GET | [Fixed](bug-next-epoch-probed-by-one-key.md) | |

@@ -38,6 +38,7 @@ import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryForever;
+import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -375,26 +376,51 @@ class StoreIdentityTest {
     @ParameterizedTest
     @CsvSource({"c0, lacks the epoch record c0/epoch/", "c0/E1, not where it was formatted"})
     void copyWithAnAssignmentOfFormat1WaitsForAcceptance(String lostPrefix, String expectedText) throws Exception {
-        String path = "/epochstore/" + cluster.getTopology().getClusterId();
-        cluster.getNode("node-0").drainAndClose();
-        try (CuratorFramework curator =
-                CuratorFrameworkFactory.newClient(cluster.getZooKeeper().getConnectString(), new RetryForever(100))) {
-            curator.start();
-            Assignment assignment =
-                    Assignment.parseFrom(curator.getData().decompressed().forPath(path + "/assignment"));
-            curator.setData()
-                    .compressed()
-                    .forPath(
-                            path + "/assignment",
-                            assignment.toBuilder().clearStoreIdentity().build().toByteArray());
-            curator.delete().forPath(path + "/changes");
-        }
+        stopWithAssignmentOfFormat1();
         InMemoryObjectStore copy = copyBucket();
         copy.getObjects().keySet().removeIf(key -> key.matches("(" + lostPrefix + "|cluster-owner|ensemble)/.*"));
 
         startNode("node-0", copy, "copy");
 
         awaitConflict("node-0", expectedText);
+    }
+
+    @Test
+    void outdatedCopyWithTheOriginalNameDoesNotServeWithAnAssignmentOfFormat1() throws Exception {
+        InMemoryObjectStore copy = copyBucket();
+        copy.getObjects().keySet().removeIf(key -> key.matches("(cluster-owner|ensemble)/.*"));
+        appendText("node-0", "B");
+        stopWithAssignmentOfFormat1();
+        cluster.closeOriginalEndpoint();
+
+        cluster.startNode("node-0", exposeAtEndpoint(copy, "http://copy"), cluster.getZooKeeper());
+
+        String result = awaitAdmissionOrConflict("node-0") ? readText("node-0") : "refused";
+        KnownBug.expectFailure(
+                "bug-upgrade-serves-outdated-copy", () -> assertThat(result).isIn("AB", "refused"));
+    }
+
+    @Test
+    void snapshotWithACopyOfZooKeeperDoesNotUseTheAddedBucketOfTheRunningOriginal() throws Exception {
+        cluster.getNode("node-0").drainAndClose();
+        cluster.addLogBucket();
+        ObjectStore snapshot = replicateBucket("");
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            try (CuratorFramework source = connectCurator(cluster.getZooKeeper());
+                    CuratorFramework target = connectCurator(ensemble)) {
+                copyPersistentZnodes(source, target, "/epochstore");
+            }
+            cluster.startNode("node-0");
+            appendText("node-0", "B");
+
+            cluster.startNode("other", snapshot, ensemble);
+
+            boolean admitted = awaitAdmissionOrConflict("other");
+            cluster.getNode("other").close();
+            KnownBug.expectFailure(
+                    "bug-snapshot-at-original-endpoint",
+                    () -> assertThat(admitted).isFalse());
+        }
     }
 
     @Test
@@ -493,6 +519,41 @@ class StoreIdentityTest {
         bucket.loadSnapshot(restored);
     }
 
+    private void stopWithAssignmentOfFormat1() throws Exception {
+        String path = "/epochstore/" + cluster.getTopology().getClusterId();
+        cluster.getNode("node-0").drainAndClose();
+        try (CuratorFramework curator = connectCurator(cluster.getZooKeeper())) {
+            Assignment assignment =
+                    Assignment.parseFrom(curator.getData().decompressed().forPath(path + "/assignment"));
+            Assignment.Builder builder = assignment.toBuilder().clearStoreIdentity();
+            builder.getContainersBuilderList()
+                    .forEach(entry -> entry.getHintBuilder().clearAttemptId().clearSealed());
+            curator.setData()
+                    .compressed()
+                    .forPath(path + "/assignment", builder.build().toByteArray());
+            curator.delete().forPath(path + "/changes");
+        }
+    }
+
+    private static void copyPersistentZnodes(CuratorFramework source, CuratorFramework target, String path)
+            throws Exception {
+        var stat = new Stat();
+        byte[] data = source.getData().storingStatIn(stat).forPath(path);
+        if (stat.getEphemeralOwner() == 0) {
+            target.create().forPath(path, data);
+            for (String child : source.getChildren().forPath(path)) {
+                copyPersistentZnodes(source, target, path + "/" + child);
+            }
+        }
+    }
+
+    private static CuratorFramework connectCurator(TestEnsemble ensemble) {
+        CuratorFramework curator =
+                CuratorFrameworkFactory.newClient(ensemble.getConnectString(), new RetryForever(100));
+        curator.start();
+        return curator;
+    }
+
     private InMemoryObjectStore copyBucket() {
         var copy = new InMemoryObjectStore(System::currentTimeMillis);
         cluster.getStore().getObjects().forEach((key, content) -> copy.create(key, Unpooled.wrappedBuffer(content)));
@@ -528,6 +589,18 @@ class StoreIdentityTest {
             }
         };
         cluster.startNode(nodeId, namedBucket, cluster.getZooKeeper());
+    }
+
+    /** Returns whether the node was admitted. */
+    private boolean awaitAdmissionOrConflict(String nodeId) {
+        Node node = cluster.getNode(nodeId);
+        waitUntil(
+                nodeId + " is admitted or reports a conflict",
+                () -> node.awaitAdmission(Duration.ZERO)
+                        || !callNode(nodeId, client -> client.getAdmin().getTopology())
+                                .getStoreConflict()
+                                .isEmpty());
+        return node.awaitAdmission(Duration.ZERO);
     }
 
     private void awaitConflict(String nodeId, String expectedText) {

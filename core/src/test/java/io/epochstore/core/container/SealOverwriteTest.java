@@ -8,6 +8,7 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -55,6 +56,29 @@ class SealOverwriteTest {
             });
 
             cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, cluster.startAppend(zombie, writer.newAppend(1, "x")));
+        });
+    }
+
+    /** Bucket 3 is down during the takeover, so it has neither a seal nor a fence. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void fencedOwnerAcknowledgesNothingAfterTheLossOfAllLogSealsAndFences(int logBucketCount) {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, logBucketCount);
+            Container zombie = cluster.openContainer("zombie");
+            Writer writer = cluster.createSegment(zombie, "a");
+            cluster.sleepMillis(2000);
+            cluster.injectFault(request -> request.key().endsWith(".b3"), TRANSIENT_FAILURE);
+            cluster.openContainer("next").close();
+            cluster.clearFaults();
+            String lostKeys = logBucketCount == 0 ? "c3/E1/(log/O2|fence/).*" : "c3/E1/(log/O2|fence/O1).*";
+            cluster.getObjects().keySet().removeIf(key -> key.matches(lostKeys));
+
+            boolean acknowledged = cluster.await(
+                    cluster.startAppend(zombie, writer.newAppend(1, "x")).handle((_, failure) -> failure == null));
+
+            KnownBug.expectFailure(
+                    "bug-lost-seals-and-fences", () -> assertThat(acknowledged).isFalse());
         });
     }
 
