@@ -1,12 +1,19 @@
-# Inherited logs that cannot checkpoint block other takeovers (open)
+# Inherited logs that could not checkpoint blocked other takeovers
 
 **Found by** a model's review, and reproduced by an independent model tester.
 
-**Symptom.** Three containers with large logs cannot checkpoint, and empty containers on their node do not open.
+**Symptom.** Three containers with large logs could not checkpoint, and empty containers on their node did not open.
 
-**Cause.** Their headers fill the takeover budget and its overdraft, and memory is granted in order of admission.
+**Cause.** Their headers filled the takeover budget and its overdraft, and memory is granted in order of admission.
 
-**Not fixed; no attempt was built.** Letting small takeovers pass does not suffice, since no memory may be free. A reserve would have to come out of the budget, and
-a takeover that outgrows it would have to be abandoned. Exempting small takeovers instead would add their headers, for any number of containers, to the heap bound.
+**Fix.** Once the budget has granted nothing for 2 s, the waiting takeovers pass through a reserve, one at a time. One that exceeds it is abandoned, as
+after a crash, so that it cannot block the reserve. It queues again, and tries the reserve after twice the delay, up to 32 s.
 
-**Test.** `BlockedContainerTest.inheritedLogsThatCannotCheckpointStopNoOtherTakeover`, an expected failure.
+**Rejected.** Letting small takeovers pass does not suffice, since no memory may be free. Exempting them would add their headers, for any number of containers, to the heap bound.
+
+**Failed attempt.** One limit for headers and reads had to exceed a round of reads, and so let large logs in. `TakeoverMemoryTest` rejected that.
+
+**Cost.** While the budget is stalled, the heap holds up to an eighth more headers (6 MiB by default), and one round of reads.
+Memory is finite, so a container whose headers exceed what is left of that still waits for a checkpoint, or for a move to another node.
+
+**Test.** `BlockedContainerTest.inheritedLogsThatCannotCheckpointStopNoOtherTakeover`.

@@ -40,7 +40,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | **Crashes and hangs** | | |
 | Starting node exits on temporary store errors | [Fixed](bug-starting-node-exits.md) | |
 | Heap with all budgets full | Open | Not tried. [One table merge](bug-many-names-exhaust-heap.md) that exhausted it is fixed |
-| Takeovers wait for memory without a bound | [Open](bug-takeover-waits-for-memory.md) | Reproduced |
+| Takeovers wait for memory without a bound | [Fixed](bug-takeover-waits-for-memory.md) | For logs that fit a reserve; larger ones need memory that the node lacks |
 | Surviving 0.1.0 process blocks containers | [Fixed](bug-old-node-blocks-containers.md) | |
 | Calls exceed 30 s after a restart of all nodes | [Partly open](bug-restart-delays-add-up.md) | Each paused node costs 7 s instead of 12 s. The slow calls after successive crashes spanned two restarts of all nodes |
 | One damaged table block stops all mutations of a container | [Open](bug-damaged-block-stops-mutations.md) | Appending without the counters only postponed it, and is unsafe |

@@ -2,6 +2,7 @@ package io.epochstore.core.container;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
@@ -56,6 +57,8 @@ final class ContainerLifecycle {
     private static final Duration DAMAGED_RETRY_DELAY = Duration.ofSeconds(2);
 
     private static final Duration BLOCKED_CLAIM_CHECK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration MIN_RESERVE_DELAY = Duration.ofSeconds(2);
+    private static final Duration MAX_RESERVE_DELAY = Duration.ofSeconds(32);
     private static final Duration PLACEMENT_CHECK_INTERVAL = Duration.ofMillis(200);
 
     private enum Phase {
@@ -102,6 +105,7 @@ final class ContainerLifecycle {
     private ContainerException refusal;
     private Cancellable placementCheck = () -> {};
     private boolean renewalStarted;
+    private Duration reserveDelay = MIN_RESERVE_DELAY;
     private @Nullable HandoffGrant issuedGrant;
     private volatile boolean retentionPaused;
     private volatile List<String> absentKeysOfFailedClaim = List.of();
@@ -314,6 +318,14 @@ final class ContainerLifecycle {
     /** If damage stops {@code claim}, ordinary takeovers with {@code hint} follow. */
     private void serveAfter(CompletableFuture<EpochTransition.Claim> claim, TakeoverHint hint) {
         EpochTransition attempt = transition;
+        requestReserveIfStalled(attempt);
+        continueAfter(attempt.getScope().getTakeoverAccount().whenReserveExceeded(), _ -> {
+            if (attempt.equals(transition)) {
+                reserveDelay = Comparators.min(reserveDelay.multipliedBy(2), MAX_RESERVE_DELAY);
+                replaceTransition();
+                claimEpoch(hint);
+            }
+        });
         continueAfter(
                 claim,
                 result -> {
@@ -331,6 +343,19 @@ final class ContainerLifecycle {
                         terminateAfterFailure(cause);
                     }
                 });
+    }
+
+    /** Inherited logs that cannot checkpoint may hold all of the takeover budget indefinitely. */
+    private void requestReserveIfStalled(EpochTransition attempt) {
+        long grantCount = node.takeoverBudget().getGrantCount();
+        executor.schedule(reserveDelay, () -> {
+            if (phase != Phase.TERMINATED && attempt.equals(transition)) {
+                if (node.takeoverBudget().getGrantCount() == grantCount) {
+                    attempt.getScope().getTakeoverAccount().requestReserve();
+                }
+                requestReserveIfStalled(attempt);
+            }
+        });
     }
 
     private void verifyDamage(TakeoverHint hint, CorruptObjectException damage) {
@@ -383,6 +408,7 @@ final class ContainerLifecycle {
 
     private void startServing(EpochTransition.Claim claim) {
         EpochScope scope = transition.getScope();
+        reserveDelay = MIN_RESERVE_DELAY;
         ownerScope = scope;
         transition = new EpochTransition(node, containerId, loadBytesPerSecond);
         JournalState journal = claim.state().journal();

@@ -70,6 +70,10 @@ final class EpochScope {
         return objects;
     }
 
+    TakeoverBudget.Account getTakeoverAccount() {
+        return takeoverAccount;
+    }
+
     Takeover getTakeover() {
         return takeover;
     }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.core.api.TakeoverUsage;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.log.LogReader;
 import io.epochstore.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>Usage therefore stays within the capacity plus the needs of one container.
+ *
+ * <p>If checkpoints fail, the budget stops granting. One takeover at a time may then use a reserve beyond that bound. It never
+ * waits there: if the reserve is too small, it must be abandoned.
  */
 public final class TakeoverBudget {
     /** What a running takeover holds besides log headers: its epoch and journal probes, and the journal. */
@@ -41,6 +45,13 @@ public final class TakeoverBudget {
 
     /** The rounds of about this many takeovers occupy all of a node's store connections. */
     private static final int SATURATING_TAKEOVER_COUNT = 16;
+
+    /** The headers in the reserve may hold this fraction of the capacity. */
+    private static final int RESERVE_DIVISOR = 8;
+
+    /** What the takeover in the reserve may hold besides: its admission and the largest round of short headers. */
+    private static final long RESERVE_READ_BYTES =
+            ADMISSION_BYTES + (long) Probes.MAX_CONCURRENCY * LogReader.HEADER_READ_BYTES;
 
     private final long capacityBytes;
     private final long maxRunningCount;
@@ -54,6 +65,11 @@ public final class TakeoverBudget {
                     .thenComparing(account -> account.loadBytesPerSecond, Comparator.reverseOrder())
                     .thenComparingLong(account -> account.creationIndex));
 
+    private final Queue<Account> reserveQueue = new ArrayDeque<>();
+    private @Nullable Account runningInReserve;
+    private long reserveUsedBytes;
+    private long reserveHeaderBytes;
+    private long grantCount;
     private @Nullable Account overdrawn;
     private long usedBytes;
     private long deferredBytes;
@@ -76,11 +92,45 @@ public final class TakeoverBudget {
         return new TakeoverUsage(usedBytes, queued.size());
     }
 
+    /** Returns the number of grants outside the reserve, which stays equal while the budget is stalled. */
+    public synchronized long getGrantCount() {
+        return grantCount;
+    }
+
     /** Completes futures, so the caller must not hold the monitor. */
     private void grantWaiters() {
+        for (var event = pollReserveEvent(); event != null; event = pollReserveEvent()) {
+            event.complete(null);
+        }
         for (Waiter waiter = pollGrantable(); waiter != null; waiter = pollGrantable()) {
             waiter.granted().complete(null);
         }
+    }
+
+    /** Returns the future of a grant from the reserve, or that of its refusal. */
+    private synchronized @Nullable CompletableFuture<Void> pollReserveEvent() {
+        while (runningInReserve == null && !reserveQueue.isEmpty()) {
+            reserveQueue.remove().enterReserveIfWaiting();
+        }
+        Account account = runningInReserve;
+        if (account == null || account.reserveExceeded.isDone()) {
+            return null;
+        }
+        Waiter waiter = account.waiters.peek();
+        if (!fitsReserve(0, waiter == null ? 0 : waiter.bytes())) {
+            return account.reserveExceeded;
+        }
+        if (waiter == null) {
+            return null;
+        }
+        account.waiters.remove();
+        account.addCharge(waiter.bytes());
+        return waiter.granted();
+    }
+
+    private boolean fitsReserve(long headerBytes, long readBytes) {
+        return reserveHeaderBytes + headerBytes <= capacityBytes / RESERVE_DIVISOR
+                && reserveUsedBytes - reserveHeaderBytes + readBytes <= RESERVE_READ_BYTES;
     }
 
     private synchronized @Nullable Waiter pollGrantable() {
@@ -89,10 +139,10 @@ public final class TakeoverBudget {
             return null;
         }
         boolean oldest = running.isEmpty() || running.first() == account;
-        long sharedBytes = usedBytes - (overdrawn == null ? 0 : overdrawn.chargedBytes);
+        long sharedBytes = usedBytes - reserveUsedBytes - (overdrawn == null ? 0 : overdrawn.chargedBytes);
         long limitBytes = oldest ? capacityBytes : capacityBytes / 4 * 3;
         if (account != overdrawn && account.waiters.element().bytes() > limitBytes - sharedBytes) {
-            if (!oldest || (overdrawn != null && usedBytes > capacityBytes)) {
+            if (!oldest || (overdrawn != null && usedBytes - reserveUsedBytes > capacityBytes)) {
                 return null;
             }
             overdrawn = account;
@@ -103,6 +153,7 @@ public final class TakeoverBudget {
         }
         Waiter waiter = account.waiters.remove();
         account.addCharge(waiter.bytes());
+        grantCount++;
         return waiter;
     }
 
@@ -124,9 +175,11 @@ public final class TakeoverBudget {
         private final long creationIndex;
         private final Queue<Waiter> waiters = new ArrayDeque<>();
         private final Map<LogKey, Long> headerBytes = new HashMap<>();
+        private final CompletableFuture<Void> reserveExceeded = new CompletableFuture<>();
         private long admissionIndex = Long.MAX_VALUE;
         private long chargedBytes;
         private boolean deferred;
+        private boolean usesReserve;
         private boolean closed;
 
         private Account(long loadBytesPerSecond, long creationIndex) {
@@ -155,7 +208,7 @@ public final class TakeoverBudget {
                     throw new CancellationException("the epoch has stopped");
                 }
                 waiters.add(waiter);
-                if (!running.contains(this)) {
+                if (!usesReserve && !running.contains(this)) {
                     queued.add(this);
                 }
             }
@@ -171,7 +224,7 @@ public final class TakeoverBudget {
         void retainHeader(LogKey key, long bytes) {
             update(() -> {
                 if (headerBytes.putIfAbsent(key.inBucket(ChunkKey.HASHED), bytes) == null) {
-                    addCharge(bytes);
+                    addHeaderCharge(bytes);
                 }
             });
         }
@@ -179,7 +232,7 @@ public final class TakeoverBudget {
         /** Releases the charges of the headers for which {@code isLive} is false. */
         public void releaseHeadersExcept(Predicate<LogKey> isLive) {
             update(() -> {
-                headerBytes.forEach((key, bytes) -> addCharge(isLive.test(key) ? 0 : -bytes));
+                headerBytes.forEach((key, bytes) -> addHeaderCharge(isLive.test(key) ? 0 : -bytes));
                 headerBytes.keySet().removeIf(isLive.negate());
             });
         }
@@ -200,6 +253,48 @@ public final class TakeoverBudget {
             }
         }
 
+        /** If this takeover still waits when its turn comes, it continues in the reserve until {@link #endTakeover} or {@link #close}. */
+        public void requestReserve() {
+            update(() -> {
+                if (!usesReserve && !waiters.isEmpty() && !reserveQueue.contains(this)) {
+                    reserveQueue.add(this);
+                }
+            });
+        }
+
+        /** Returns a future that completes if this takeover needs more than the reserve. The caller must then close the account. */
+        public CompletableFuture<Void> whenReserveExceeded() {
+            return reserveExceeded;
+        }
+
+        /** Reports that no further step follows. The headers stay charged. */
+        public void endTakeover() {
+            update(this::leaveReserve);
+        }
+
+        private void enterReserveIfWaiting() {
+            long retainedBytes =
+                    headerBytes.values().stream().mapToLong(Long::longValue).sum();
+            if (!waiters.isEmpty()
+                    && overdrawn != this
+                    && fitsReserve(
+                            retainedBytes,
+                            chargedBytes - retainedBytes + waiters.element().bytes())) {
+                reserveHeaderBytes += retainedBytes;
+                running.remove(this);
+                queued.remove(this);
+                usesReserve = true;
+                reserveUsedBytes += chargedBytes;
+                runningInReserve = this;
+            }
+        }
+
+        private void leaveReserve() {
+            if (runningInReserve == this) {
+                runningInReserve = null;
+            }
+        }
+
         /** Returns whether a step waits for its admission. */
         public boolean isQueued() {
             synchronized (TakeoverBudget.this) {
@@ -212,8 +307,11 @@ public final class TakeoverBudget {
             List<Waiter> cancelled;
             synchronized (TakeoverBudget.this) {
                 closed = true;
+                leaveReserve();
                 running.remove(this);
                 queued.remove(this);
+                headerBytes.values().forEach(bytes -> addHeaderCharge(-bytes));
+                headerBytes.clear();
                 addCharge(-chargedBytes);
                 cancelled = List.copyOf(waiters);
                 waiters.clear();
@@ -232,9 +330,15 @@ public final class TakeoverBudget {
             grantWaiters();
         }
 
+        private void addHeaderCharge(long bytes) {
+            reserveHeaderBytes += usesReserve ? bytes : 0;
+            addCharge(bytes);
+        }
+
         private void addCharge(long bytes) {
             chargedBytes += bytes;
             usedBytes += bytes;
+            reserveUsedBytes += usesReserve ? bytes : 0;
             deferredBytes += deferred ? bytes : 0;
             if (chargedBytes == 0 && overdrawn == this) {
                 overdrawn = null;

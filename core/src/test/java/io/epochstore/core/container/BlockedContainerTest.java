@@ -121,10 +121,13 @@ class BlockedContainerTest {
         });
     }
 
+    /** The third large log exceeds the reserve, so its takeover is abandoned until memory is free. */
     @Test
     void inheritedLogsThatCannotCheckpointStopNoOtherTakeover() {
         runScenario(CONFIG, 1, cluster -> {
+            cluster.containerCount = CONTAINER_COUNT;
             CompletableFuture<Void> release = cluster.holdCreates("b", "/pack/");
+            List<CompletableFuture<ContainerStatus>> largeTakeovers = new ArrayList<>();
             for (int containerId = 0; containerId < CONTAINER_ID; containerId++) {
                 Container owner = cluster.createContainer("a", containerId);
                 cluster.await(owner.open(TakeoverHint.NONE));
@@ -134,16 +137,28 @@ class BlockedContainerTest {
                         .toList()
                         .forEach(cluster::await);
                 owner.close();
-                var _ = cluster.createContainer("b", containerId).open(TakeoverHint.NONE);
+                largeTakeovers.add(cluster.createContainer("b", containerId).open(TakeoverHint.NONE));
             }
             cluster.sleepMillis(5000);
-            CompletableFuture<ContainerStatus> opened =
-                    cluster.createContainer("b", CONTAINER_ID).open(TakeoverHint.NONE);
+            Container small = cluster.createContainer("a", CONTAINER_ID + 1);
+            cluster.await(small.open(TakeoverHint.NONE));
+            TestCluster.Writer smallWriter = cluster.createSegment(small, "truck");
+            LongStream.rangeClosed(1, 40)
+                    .forEach(sequence -> cluster.append(small, smallWriter.newAppend(sequence, "x")));
+            small.close();
+            List<Container> others = IntStream.range(CONTAINER_ID, CONTAINER_COUNT)
+                    .mapToObj(containerId -> cluster.createContainer("b", containerId))
+                    .toList();
+            List<CompletableFuture<ContainerStatus>> opened = others.stream()
+                    .map(container -> container.open(TakeoverHint.NONE))
+                    .toList();
             cluster.sleepMillis(60_000);
 
-            KnownBug.expectFailure(
-                    "bug-takeover-waits-for-memory", () -> assertThat(opened).isCompleted());
+            assertThat(opened).allSatisfy(takeover -> assertThat(takeover).isCompleted());
+            assertThat(cluster.readAll(others.get(1), smallWriter)).isEqualTo("x".repeat(40));
+            assertThat(largeTakeovers.getLast()).isNotDone();
             release.complete(null);
+            largeTakeovers.forEach(cluster::await);
         });
     }
 
