@@ -1,9 +1,13 @@
-# One slow GET fails a large read (open)
+# One slow GET failed a large read
 
 - **Found by** an independent model tester of third-party stores.
-- **Symptom.** A GET of 4 MiB arrives at 2 kB/s, and its read times out. A new read takes 3 s.
-- **Cause.** Requests above 2 MiB are not hedged, and a connection has no minimum rate.
-- **Tried.** Hedging larger GETs after 2 s, from their own budget, completed that read, but was undone. Without a median, it copied a node's first
+- **Symptom.** A GET of 4 MiB arrived at 2 kB/s, and its read timed out. A new read took 3 s.
+- **Cause.** Requests above 2 MiB are not hedged, and a connection had no minimum rate.
+- **Fix.** The transport measures each GET's body every 10 s. It fails the GET if the rest would take over 16 times the time so far, and the scheduler repeats
+  it on another connection. The repetition has no such limit, so a saturated link still completes every transfer.
+- **Cost.** A GET that needs over 170 s on a saturated link restarts once, which wastes at most a sixteenth of its time. A repetition that is slow too is awaited.
+- **Failed attempt.** Hedging larger GETs after 2 s, from their own budget, completed that read, but was undone. Without a median, it copied a node's first
   large read on a saturated link too: for an independent model tester, 4 MiB took 36 s instead of 19 s at 2 Mbit/s, and timed out at 500 kbit/s. It also failed
-  `AdaptiveLimitTest.slowStoreDoesNotLimitReaders`, even with a delay of 20 s. A minimum rate must not fail the transfers of a saturated link.
-- **Test.** `PersistentStoreFaultTest.largeReadOutlastsOneSlowResponse`, an expected failure.
+  `AdaptiveLimitTest.slowStoreDoesNotLimitReaders`, even with a delay of 20 s.
+- **Tests.** `HttpConnectionTest.responseFailsOnlyIfItsRestWouldTakeFarLongerThanItsStart` and `HttpTransportTest.slowResponseFailsOnceAndItsRepetitionMayTakeAnyTime`.
+  They replace a simulated GET that was silent for 2 minutes. The simulated store has no transport, whose stall timeout ends such a GET.

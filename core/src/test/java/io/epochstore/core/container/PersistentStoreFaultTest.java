@@ -16,11 +16,9 @@ import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Futures;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -151,29 +149,6 @@ class PersistentStoreFaultTest {
                     cluster.clearFaults();
                     assertThat(cluster.readAll(container, writer)).isEqualTo("x");
                     assertThat(cluster.runFsck().problems()).isEmpty();
-                });
-    }
-
-    @Test
-    void largeReadOutlastsOneSlowResponse() {
-        TestCluster.runScenario(
-                ContainerConfig.DEFAULT,
-                /* seedCount= */ 1,
-                cluster -> {
-                    Container container = cluster.openContainer("a");
-                    Writer writer = storeSegmentChunk(cluster, container, "x".repeat(4 << 20));
-                    var delayed = new AtomicBoolean();
-                    cluster.injectFault(
-                            request -> isSegmentChunkRead(request) && delayed.compareAndSet(false, true),
-                            new StoreFault.Delay(Duration.ofMinutes(2)));
-
-                    CompletableFuture<String> read = startRead(cluster, container, writer);
-                    cluster.sleepMillis(30_000);
-
-                    assertThat(delayed).isTrue();
-                    KnownBug.expectFailure(
-                            "bug-slow-get-fails-read", () -> assertThat(read).isCompleted());
-                    cluster.await(read);
                 });
     }
 

@@ -30,6 +30,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** Bounds how long requests keep going to an address that DNS no longer returns. */
     private static final Duration MAX_AGE = Duration.ofMinutes(2);
 
+    /** A response is slow if its rest would take this multiple of the time so far, which bounds what a repetition wastes. */
+    private static final int MAX_REMAINING_TIME_FACTOR = 16;
+
     private final Channel channel;
     private final Clock clock;
     private final Duration stallTimeout;
@@ -45,6 +48,41 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
         ResponseTimeoutException(String message) {
             super(message);
+        }
+    }
+
+    /** A response body made progress, but so little that a new connection may complete it sooner. */
+    static final class SlowResponseException extends SocketTimeoutException {
+        private static final long serialVersionUID = 1;
+
+        SlowResponseException(String message) {
+            super(message);
+        }
+    }
+
+    /** Measures the rate of one response body over intervals of at least the stall timeout. */
+    private final class RateCheck {
+        private boolean started;
+        private long startNanos;
+        private long intervalStartNanos;
+        private int intervalStartMissingBytes;
+
+        void recordProgress(int missingBytes) throws SlowResponseException {
+            long nowNanos = clock.nanoTime();
+            long intervalNanos = nowNanos - intervalStartNanos;
+            int receivedBytes = intervalStartMissingBytes - missingBytes;
+            if (!started) {
+                started = true;
+                startNanos = nowNanos;
+            } else if (intervalNanos < stallTimeout.toNanos()) {
+                return;
+            } else if ((double) missingBytes / receivedBytes * intervalNanos
+                    > MAX_REMAINING_TIME_FACTOR * (double) (nowNanos - startNanos)) {
+                throw new SlowResponseException("only %d bytes of the response arrived in %d ms, and %d remain"
+                        .formatted(receivedBytes, TimeUnit.NANOSECONDS.toMillis(intervalNanos), missingBytes));
+            }
+            intervalStartNanos = nowNanos;
+            intervalStartMissingBytes = missingBytes;
         }
     }
 
@@ -76,16 +114,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
      * Starts an exchange. The caller keeps its reference to {@code body} until the result completes.
      *
      * @param maxStallCount the response timeout, as a multiple of the stall timeout
+     * @param failsIfSlow whether the exchange may end with a {@link SlowResponseException}
      */
-    CompletableFuture<FullHttpResponse> send(RequestHead head, ByteBuf body, int maxStallCount) {
+    CompletableFuture<FullHttpResponse> send(RequestHead head, ByteBuf body, int maxStallCount, boolean failsIfSlow) {
         var response = new CompletableFuture<FullHttpResponse>();
         if (channel.eventLoop().inEventLoop()) {
             // The caller has just assembled the body, so the kernel copies it from the processor's cache.
-            startExchange(head, body, maxStallCount, response);
+            startExchange(head, body, maxStallCount, failsIfSlow, response);
             return response;
         }
         try {
-            channel.eventLoop().execute(() -> startExchange(head, body, maxStallCount, response));
+            channel.eventLoop().execute(() -> startExchange(head, body, maxStallCount, failsIfSlow, response));
         } catch (RejectedExecutionException shutDown) {
             response.completeExceptionally(shutDown);
         }
@@ -93,10 +132,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void startExchange(
-            RequestHead head, ByteBuf body, int maxStallCount, CompletableFuture<FullHttpResponse> response) {
+            RequestHead head,
+            ByteBuf body,
+            int maxStallCount,
+            boolean failsIfSlow,
+            CompletableFuture<FullHttpResponse> response) {
         remainingStallCount = maxStallCount;
         var writer = new RequestWriter(channel, body, directSocket);
-        exchange = new Exchange(writer, new ResponseAssembler(channel.alloc()), response);
+        exchange = new Exchange(
+                writer, new ResponseAssembler(channel.alloc()), failsIfSlow ? new RateCheck() : null, response);
         if (channel.isActive()) {
             writer.start(head);
         } else {
@@ -130,7 +174,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws ProtocolException {
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message)
+            throws ProtocolException, SlowResponseException {
         Exchange current = exchange;
         if (current == null) {
             throw new ProtocolException("response without a request");
@@ -142,6 +187,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 close();
             }
             current.response().complete(response);
+        } else if (current.rateCheck() != null && current.assembler().getMissingBytes() > 0) {
+            current.rateCheck().recordProgress(current.assembler().getMissingBytes());
         }
     }
 
@@ -182,5 +229,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private record Exchange(
-            RequestWriter writer, ResponseAssembler assembler, CompletableFuture<FullHttpResponse> response) {}
+            RequestWriter writer,
+            ResponseAssembler assembler,
+            @Nullable RateCheck rateCheck,
+            CompletableFuture<FullHttpResponse> response) {}
 }

@@ -85,6 +85,11 @@ final class ResponseAssembler {
         return body.retainedSlice(body.writerIndex(), body.writableBytes()).clear();
     }
 
+    /** Returns how much of the body has yet to arrive, or 0 if that is unknown. */
+    int getMissingBytes() {
+        return response != null && hasContentLength ? response.content().writableBytes() : 0;
+    }
+
     /** Releases an incomplete response. */
     void discard() {
         if (response != null) {

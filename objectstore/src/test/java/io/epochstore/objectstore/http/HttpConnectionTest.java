@@ -19,8 +19,11 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A connection's timeouts, on a channel whose time and writes advance only when the test says so. */
 class HttpConnectionTest {
@@ -43,7 +46,8 @@ class HttpConnectionTest {
         response = connection.send(
                 new RequestHead(HttpMethod.PUT, "/", ""),
                 Unpooled.wrappedBuffer(new byte[1 << 20]),
-                /* maxStallCount= */ 1);
+                /* maxStallCount= */ 1,
+                /* failsIfSlow= */ false);
         channel.runPendingTasks();
     }
 
@@ -62,6 +66,39 @@ class HttpConnectionTest {
         assertThat(response.resultNow().content().toString(US_ASCII)).isEqualTo("xxx");
         assertThat(channel.isOpen()).isTrue();
         response.resultNow().release();
+    }
+
+    /** The body has 4 MiB, which take 67 s at 500 kbit/s. */
+    @ParameterizedTest
+    @CsvSource({"0, 2000, true", "2000000, 2000, true", "4000000, 2000, false", "0, 62500, false"})
+    void responseFailsOnlyIfItsRestWouldTakeFarLongerThanItsStart(
+            int initialBytes, int bytesPerSecond, boolean failureExpected) {
+        var download = new EmbeddedChannel(new HttpResponseDecoder());
+        var nowNanos = new AtomicLong();
+        CompletableFuture<FullHttpResponse> result = HttpConnection.attachTo(
+                        download, new SuppliedClock(nowNanos::get), Duration.ofSeconds(10))
+                .send(
+                        new RequestHead(HttpMethod.GET, "/", ""),
+                        Unpooled.EMPTY_BUFFER,
+                        /* maxStallCount= */ 1,
+                        /* failsIfSlow= */ true);
+        int missingBytes = 4 << 20;
+        download.writeInbound(
+                Unpooled.copiedBuffer("HTTP/1.1 200 OK\r\nContent-Length: " + missingBytes + "\r\n\r\n", US_ASCII));
+
+        for (int length = initialBytes; !result.isDone(); length = Math.min(bytesPerSecond, missingBytes)) {
+            nowNanos.addAndGet(Duration.ofSeconds(1).toNanos());
+            download.writeInbound(Unpooled.wrappedBuffer(new byte[length]));
+            missingBytes -= length;
+        }
+
+        assertThat(result.isCompletedExceptionally()).isEqualTo(failureExpected);
+        if (failureExpected) {
+            assertThat(Duration.ofNanos(nowNanos.get())).isLessThanOrEqualTo(Duration.ofSeconds(20));
+        } else {
+            result.resultNow().release();
+        }
+        download.finishAndReleaseAll();
     }
 
     @Test

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.netty.buffer.ByteBuf;
@@ -36,6 +38,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -153,6 +157,45 @@ class HttpTransportTest {
 
         assertThat(IntStream.range(0, 10))
                 .anySatisfy(_ -> assertThatNoException().isThrownBy(() -> assertEcho("/buffered", 4 << 20)));
+    }
+
+    /** The transport's clock advances by the stall timeout at each reading, so each socket read seems to take that long. */
+    @Test
+    void slowResponseFailsOnceAndItsRepetitionMayTakeAnyTime() throws IOException {
+        int length = 4 << 20;
+        var isRepetition = new AtomicBoolean();
+        startEchoServer(HttpServer.create());
+        server.createContext("/slow", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, length);
+                int slowBytes = isRepetition.getAndSet(true) ? 20 : length;
+                for (int index = 0; index < slowBytes; index++) {
+                    exchange.getResponseBody().write(0);
+                    exchange.getResponseBody().flush();
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+                }
+                exchange.getResponseBody().write(new byte[length - slowBytes]);
+            }
+        });
+        var nowNanos = new AtomicLong();
+        var clock = new SuppliedClock(() -> nowNanos.addAndGet(LONG_TIMEOUT.toNanos()));
+        Environment system = SystemEnvironment.create();
+        transport = new HttpTransport(
+                URI.create("http://127.0.0.1:" + server.getAddress().getPort()),
+                LONG_TIMEOUT,
+                new Environment(clock, system.random(), system.scheduler()),
+                eventLoops,
+                allocator);
+        var head = new RequestHead(HttpMethod.GET, "/slow", "");
+
+        assertThat(transport.send(head, Unpooled.EMPTY_BUFFER))
+                .failsWithin(Duration.ofSeconds(30))
+                .withThrowableThat()
+                .withMessageContaining("bytes of the response arrived");
+
+        FullHttpResponse response = HttpTransport.awaitResponse(transport.send(head, Unpooled.EMPTY_BUFFER));
+        assertThat(response.content().readableBytes()).isEqualTo(length);
+        response.release();
     }
 
     @Test
