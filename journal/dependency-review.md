@@ -24,7 +24,7 @@ other files from earlier versions), and the issues named.
 | A body without `Content-Range` is the whole object | Test with fixed responses | **Wrong** for a 206, or a body that only the connection's end delimits, as a proxy could send |
 | Signatures follow Signature Version 4 | The SDK's signer, in `RequestSignerTest` | Holds |
 | A failed credential refresh is an `SdkException` | `AwsCredentialsProviderChain`, `CachedSupplier`, `ProcessCredentialsProvider` | **Wrong.** After its first success the chain passes on any exception, which was not retried |
-| A refresh can block its caller | `CachedSupplier` | Holds: event loops use only cached credentials. The SDK times refreshes by the node's wall clock, so a node that is far behind keeps expired ones. Not changed |
+| A refresh can block its caller | `CachedSupplier` | Holds: event loops use only cached credentials. The SDK times refreshes by the node's wall clock, so a node that was far behind [kept expired ones](bug-late-clock-keeps-credentials.md) |
 | S3 keeps an idle connection for over 15 s | Reports of 5 s (AWSCore.jl 35) and 20 s (vector 9703) | Uncertain, and harmless: a closed connection leaves the pool, and the race costs one retry |
 | Every address of the store's name accepts connections | `DnsRotationTest` | **Wrong**, as for `localhost` with an IPv4 server. The others are now tried |
 | Connections follow DNS changes | `DnsRotationTest`; the SDK's guide advises a 5 s cache | Holds within 2 minutes plus the JVM's 30 s cache. A shorter cache would also admit a restarted node before clients can resolve it |

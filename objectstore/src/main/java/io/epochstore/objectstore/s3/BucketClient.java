@@ -14,7 +14,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
@@ -38,14 +37,17 @@ final class BucketClient implements AutoCloseable {
     BucketClient(
             StoreUri uri,
             BucketEndpoint endpoint,
-            AwsCredentialsProvider credentials,
+            RenewingCredentials credentials,
             HttpTransport transport,
             Clock clock,
             String clientName) {
         this.uri = uri;
         this.endpoint = endpoint;
         this.bucketPath = endpoint.url().getRawPath();
-        this.signer = new RequestSigner(endpoint, credentials, "epochstore app/" + SdkHttpUtils.urlEncode(clientName));
+        this.signer = new RequestSigner(
+                endpoint,
+                () -> credentials.resolveCredentials(getSigningTimeMillis()),
+                "epochstore app/" + SdkHttpUtils.urlEncode(clientName));
         this.transport = transport;
         this.clock = clock;
         this.storeClock = new StoreClock(clock);

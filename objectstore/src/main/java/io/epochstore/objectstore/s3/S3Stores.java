@@ -30,7 +30,7 @@ public final class S3Stores implements AutoCloseable {
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_EVENT_LOOP_COUNT = 4;
 
-    private final DefaultCredentialsProvider credentials;
+    private final RenewingCredentials credentials;
     private final Runnable closeAction;
     private final List<BucketClient> clients;
     private final List<ObjectStore> buckets;
@@ -48,15 +48,19 @@ public final class S3Stores implements AutoCloseable {
             Runnable closeAction) {
         this.environment = environment;
         this.closeAction = closeAction;
-        credentials = DefaultCredentialsProvider.builder()
-                .asyncCredentialUpdateEnabled(true)
-                .build();
+        credentials = new RenewingCredentials(
+                () -> DefaultCredentialsProvider.builder()
+                        .asyncCredentialUpdateEnabled(true)
+                        .build(),
+                environment.clock());
         clientFactory = uri -> {
             BucketEndpoint endpoint = BucketEndpoint.resolve(uri);
             return new BucketClient(
                     uri,
                     endpoint,
-                    Origins.isLoopback(endpoint.url()) ? new LoopbackCredentials() : credentials,
+                    Origins.isLoopback(endpoint.url())
+                            ? new RenewingCredentials(LoopbackCredentials::new, environment.clock())
+                            : credentials,
                     new HttpTransport(endpoint.url(), STALL_TIMEOUT, environment, eventLoops, allocator),
                     environment.clock(),
                     clientName);
