@@ -130,6 +130,22 @@ class MonitoringTest {
     }
 
     @Test
+    void listsANodeThatHasLeftOnlyIfItWasNotDrained() throws IOException {
+        try (var cluster = new TestCluster(directory, 3)) {
+            cluster.getClient().getAdmin().drainNode("node-2").join();
+            cluster.getNode("node-2").close();
+            cluster.getNode("node-1").close();
+            waitUntil("only one member remains", () -> cluster.getTopology().getNodesCount() == 1);
+
+            waitUntil("only the killed node is listed as failed", () -> {
+                String page = sendRequest(cluster, "GET", "/").body();
+                String nodes = page.substring(page.indexOf(">Nodes<"), page.indexOf(">Containers</caption>"));
+                return nodes.contains(">node-1<") && nodes.contains(">failed<") && !nodes.contains(">node-2<");
+            });
+        }
+    }
+
+    @Test
     void refusesInvalidRequests() throws IOException {
         try (var cluster = new TestCluster(directory, 1)) {
             assertThat(sendRequest(cluster, "GET", "/unknown").statusCode()).isEqualTo(404);

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * The content of the status page.
@@ -30,7 +31,7 @@ record ClusterSnapshot(
     }
 
     /** Blocks until each member has answered or timed out. */
-    static ClusterSnapshot collectSnapshot(MonitoredNode node) {
+    static ClusterSnapshot collectSnapshot(MonitoredNode node, DepartedMembers departedMembers) {
         HostContext context = node.context();
         ClusterView view = context.coordinator().getView();
         List<CompletableFuture<MemberReport>> responses = view.assignment().getMembersList().stream()
@@ -38,13 +39,16 @@ record ClusterSnapshot(
                         .apply(entry.getMember())
                         .handle((report, _) -> new MemberReport(entry, Optional.ofNullable(report))))
                 .toList();
+        Stream<MemberReport> departed =
+                departedMembers.listEntries(view).stream().map(entry -> new MemberReport(entry, Optional.empty()));
         return new ClusterSnapshot(
                 node.clusterId(),
                 context.self().getNodeId(),
                 Instant.now(),
                 view,
                 context.coordinator().isStale(),
-                responses.stream().map(context.scheduler()::await).toList());
+                Stream.concat(responses.stream().map(context.scheduler()::await), departed)
+                        .toList());
     }
 
     List<NodeReport> getReports() {

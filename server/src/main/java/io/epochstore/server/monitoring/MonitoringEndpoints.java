@@ -23,6 +23,7 @@ public final class MonitoringEndpoints {
 
     private final MonitoredNode node;
     private final PrometheusMeterRegistry registry;
+    private final DepartedMembers departedMembers = new DepartedMembers();
     /** Created by the first scrape, because the JVM's management beans are slow to load. */
     private final Supplier<StateMetrics> stateMetrics;
 
@@ -30,6 +31,7 @@ public final class MonitoringEndpoints {
         this.node = node;
         this.registry = registry;
         this.stateMetrics = Suppliers.memoize(() -> new StateMetrics(node, registry));
+        node.context().coordinator().addListener(departedMembers::observeView);
     }
 
     public void startServing(HttpListener listener) {
@@ -52,7 +54,7 @@ public final class MonitoringEndpoints {
                         () -> new Response(
                                 OK,
                                 "text/html; charset=utf-8",
-                                StatusPage.renderPage(ClusterSnapshot.collectSnapshot(node))));
+                                StatusPage.renderPage(ClusterSnapshot.collectSnapshot(node, departedMembers))));
     }
 
     private CompletableFuture<Response> scrapeMetrics() {
