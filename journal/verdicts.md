@@ -35,7 +35,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | `FindOffset` as an end bound omits records | No bug | It rounds down, as documented. An upper bound is a missing feature |
 | Inexact damage status | [Open](bug-damage-status-is-inexact.md) | Reproduced in a test for a new epoch; no fix tried |
 | `gc status` omits deleted bytes in shared packs | [Fixed](bug-gc-status-omits-packed-bytes.md) | |
-| False critical alert, and a killed node missing from the status | Partly open | [The alert is fixed](bug-alert-for-unscraped-node.md). The status page was not tried |
+| False critical alert, and a killed node missing from the status | Fixed | [The alert](bug-alert-for-unscraped-node.md), and [the status page](bug-killed-node-leaves-status-page.md) |
 | One lookup by time differed between two old commits | Open | Not tried; its seed is unknown. It skipped nothing |
 | **Crashes and hangs** | | |
 | Starting node exits on temporary store errors | [Fixed](bug-starting-node-exits.md) | |
@@ -44,7 +44,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Surviving 0.1.0 process blocks containers | [Fixed](bug-old-node-blocks-containers.md) | |
 | Calls exceed 30 s after a restart of all nodes | [Partly open](bug-restart-delays-add-up.md) | Each paused node costs 7 s instead of 12 s. The slow calls after successive crashes spanned two restarts of all nodes |
 | One damaged table block stops all mutations of a container | [Open](bug-damaged-block-stops-mutations.md) | Appending without the counters only postponed it, and is unsafe |
-| Node that alone gets wrong reads keeps its containers | [Partly open](bug-node-with-wrong-reads-keeps-container.md) | Fixed for 404s and corrupt bytes |
+| Node that alone gets wrong reads keeps its containers | [Fixed](bug-node-with-wrong-reads-keeps-container.md) | |
 | Temporary 404s fail reads and end a starting node | Fixed | For [the start](bug-starting-node-exits.md) and for [requests](bug-wrong-404s-fail-reads.md) |
 | Bucket outage stops containers and their takeovers | Partly open | [Fixed](bug-epoch-probes-wait-for-other-buckets.md) for containers with nothing in it, otherwise [open](bug-bucket-outage-stops-takeovers.md) |
 | No failover during a bucket fault | [Fixed](bug-no-failover-during-bucket-outage.md) | |
@@ -63,7 +63,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Move of a hot container stalls appends for 7 s | No bug | A missed latency target, within the bound of 30 s. Not traced |
 | One append of 51 s on an overloaded machine | Open | Not tried |
 | Compaction repeats a PUT that times out | [Fixed](bug-compaction-repeats-timed-out-put.md) | |
-| Late clock keeps expired store credentials | Open | Not tried |
+| Late clock keeps expired store credentials | [Fixed](bug-late-clock-keeps-credentials.md) | |
 | Two benchmark runs failed without compact object headers | Open | Not tried. The launcher sets that option |
 | **Security** | | |
 | Read-only principal excludes a working node | [Fixed](bug-report-excludes-working-node.md) | |

@@ -114,7 +114,7 @@ public final class NodeAssembly {
         var retentionBarrier = new RetentionBarrier(context, host, peerClient);
         this.adminService = new AdminService(
                 clusterId, statusUrl, context, host, storeMonitor, router, retentionPause, retentionBarrier, identity);
-        var readComparison = new ReadComparison(context, host, peerClient, environment.random());
+        var readComparison = new ReadComparison(context, host, storeMonitor, peerClient, environment.random());
         var peerService =
                 new PeerService(host, adminService, coordinator, identity, retentionBarrier, readComparison, scheduler);
         this.routingService = new RoutingService(clusterId, coordinator, routingTable, clientActivity);

@@ -6,6 +6,7 @@ import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
+import io.epochstore.server.storehealth.StoreMonitor;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
@@ -14,11 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells a damaged object from this node's own wrong reads, by asking a peer to verify the object. Thread-safe.
+ * Tells a damaged object from this node's own wrong or failed reads, by asking a peer to verify the object. Thread-safe.
  *
  * <p>A trial move could not: if the object is damaged, the move loses the owner's cached copy and its record of the damage.
  */
@@ -33,6 +35,7 @@ public final class ReadComparison {
 
     private final HostContext context;
     private final ContainerHost host;
+    private final StoreMonitor store;
     private final PeerClient peers;
     private final RandomGenerator random;
     private final AtomicBoolean verifyingForPeer = new AtomicBoolean();
@@ -43,9 +46,11 @@ public final class ReadComparison {
     /** Confined to the cluster agent's thread. */
     private CompletableFuture<?> comparison = CompletableFuture.allOf();
 
-    public ReadComparison(HostContext context, ContainerHost host, PeerClient peers, RandomGenerator random) {
+    public ReadComparison(
+            HostContext context, ContainerHost host, StoreMonitor store, PeerClient peers, RandomGenerator random) {
         this.context = context;
         this.host = host;
+        this.store = store;
         this.peers = peers;
         this.random = random;
     }
@@ -79,10 +84,9 @@ public final class ReadComparison {
         Scheduler scheduler = context.scheduler();
         try {
             // The object may be restored after the first read, and so only the last one shows a difference.
-            boolean misread = !scheduler.await(context.factory().isObjectIntact(key));
+            boolean misread = !readsIntact(key);
             for (int round = 0; misread && round < ROUND_COUNT; round++) {
-                misread = scheduler.await(peers.verifyObject(peer, key))
-                        && !scheduler.await(context.factory().isObjectIntact(key));
+                misread = scheduler.await(peers.verifyObject(peer, key)) && !readsIntact(key);
             }
             misreadKey = misread ? Optional.of(key) : Optional.empty();
             if (misread) {
@@ -94,11 +98,24 @@ public final class ReadComparison {
         scheduler.sleep(COMPARISON_INTERVAL);
     }
 
+    /** Throws if the failure gives no verdict on {@code key}, because a bucket is throttling or unreachable. */
+    private boolean readsIntact(String key) {
+        try {
+            return context.scheduler().await(context.factory().isObjectIntact(key));
+        } catch (ObjectStoreException failure) {
+            if (failure.getKind() == ObjectStoreException.Kind.THROTTLED || !store.reachesAllBuckets()) {
+                throw failure;
+            }
+            return false;
+        }
+    }
+
     private Optional<String> drawDamagedKey() {
-        return drawElement(host.getDamageReports().stream()
+        Stream<String> damagedKeys = host.getDamageReports().stream()
                 .flatMap(report -> report.getObjectsList().stream())
-                .map(object -> object.getKey())
-                .toList());
+                .map(object -> object.getKey());
+        return drawElement(
+                Stream.concat(damagedKeys, store.pollUnreadableKey().stream()).toList());
     }
 
     private Optional<Member> drawPeer() {

@@ -7,6 +7,8 @@ import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.metrics.StoreRequestMetrics;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -16,15 +18,17 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Records the requests to one bucket in the node's metrics. Thread-safe. */
+/** Records the requests to one bucket in the node's metrics, and its failed reads. Thread-safe. */
 final class MeteredBucket extends ForwardingObjectStore {
     private final StoreRequestMetrics createMetrics;
     private final StoreRequestMetrics readMetrics;
     private final StoreRequestMetrics deleteMetrics;
     private final StoreRequestMetrics listMetrics;
+    private final FailedReadTracker failedReads;
 
-    MeteredBucket(ObjectStore delegate, MeterRegistry registry) {
+    MeteredBucket(ObjectStore delegate, MeterRegistry registry, FailedReadTracker failedReads) {
         super(delegate);
+        this.failedReads = failedReads;
         this.createMetrics = new StoreRequestMetrics(registry, "create");
         this.readMetrics = new StoreRequestMetrics(registry, "read");
         this.deleteMetrics = new StoreRequestMetrics(registry, "delete");
@@ -43,12 +47,23 @@ final class MeteredBucket extends ForwardingObjectStore {
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        return readMetrics.measureRequest(() -> delegate.read(key, range));
+        try {
+            Optional<ObjectContent> content = readMetrics.measureRequest(() -> delegate.read(key, range));
+            failedReads.recordSuccess(key);
+            return content;
+        } catch (ObjectStoreException failure) {
+            failedReads.recordFailure(key, failure);
+            throw failure;
+        }
     }
 
     @Override
     public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
-        return readMetrics.measureAsyncRequest(() -> delegate.readAsync(key, range, scheduler));
+        CompletableFuture<Optional<ObjectContent>> request =
+                readMetrics.measureAsyncRequest(() -> delegate.readAsync(key, range, scheduler));
+        Futures.addCallback(
+                request, _ -> failedReads.recordSuccess(key), failure -> failedReads.recordFailure(key, failure));
+        return request;
     }
 
     @Override

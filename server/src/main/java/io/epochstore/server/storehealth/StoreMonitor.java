@@ -14,6 +14,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +44,7 @@ public final class StoreMonitor {
 
     private final HealthTracker storeHealth = new HealthTracker();
     private final HealthTracker logHealth = new HealthTracker();
+    private final FailedReadTracker failedReads = new FailedReadTracker();
 
     private int gaugeCount;
 
@@ -57,9 +59,9 @@ public final class StoreMonitor {
         this.buckets = new MonitoredBuckets(
                 cluster,
                 formatBuckets.stream()
-                        .map(bucket -> new MeteredBucket(bucket, registry))
+                        .map(bucket -> new MeteredBucket(bucket, registry, failedReads))
                         .toList(),
-                new MeteredConnector(connector, registry),
+                new MeteredConnector(connector, registry, failedReads),
                 environment);
     }
 
@@ -81,6 +83,15 @@ public final class StoreMonitor {
         return logHealth.health;
     }
 
+    public boolean reachesAllBuckets() {
+        return buckets.getRecord().listInUse().stream().map(buckets::getStatus).allMatch(BucketStatus::isReachable);
+    }
+
+    /** Returns, once, a chunk whose GET has failed and has not succeeded for several seconds, although all buckets answer. */
+    public Optional<String> pollUnreadableKey() {
+        return failedReads.pollKey(PARTIAL_STALL_TICKS);
+    }
+
     /**
      * Starts the probes that are due, and updates the health.
      *
@@ -88,6 +99,7 @@ public final class StoreMonitor {
      */
     public void onTick(boolean verify) {
         buckets.onTick(verify);
+        failedReads.onTick(reachesAllBuckets());
         registerGauges();
         BucketRecord record = buckets.getRecord();
         List<Integer> chunkBuckets = record.listActive(Role.CHUNK);
@@ -135,15 +147,16 @@ public final class StoreMonitor {
         }
     }
 
-    private record MeteredConnector(BucketConnector delegate, MeterRegistry registry) implements BucketConnector {
+    private record MeteredConnector(BucketConnector delegate, MeterRegistry registry, FailedReadTracker failedReads)
+            implements BucketConnector {
         @Override
         public ObjectStore openBucket(String uri) {
-            return new MeteredBucket(delegate.openBucket(uri), registry);
+            return new MeteredBucket(delegate.openBucket(uri), registry, failedReads);
         }
 
         @Override
         public ObjectStore openCheckedBucket(AddedBucket entry) {
-            return new MeteredBucket(delegate.openCheckedBucket(entry), registry);
+            return new MeteredBucket(delegate.openCheckedBucket(entry), registry, failedReads);
         }
     }
 

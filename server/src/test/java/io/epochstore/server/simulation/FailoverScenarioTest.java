@@ -7,6 +7,7 @@ import io.epochstore.client.SegmentWriter;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.Failover;
@@ -22,6 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted faults on the simulated cluster. */
@@ -112,22 +114,41 @@ class FailoverScenarioTest {
         });
     }
 
-    @Test
-    void ownerWhoseReadsAloneAreRefusedLosesItsContainer() {
+    @ParameterizedTest
+    @EnumSource(names = {"REJECTED", "TRANSIENT"})
+    void ownerWhoseReadsAloneAreRefusedLosesItsContainer(ObjectStoreException.Kind kind) {
         runWithStoredPayload((run, read) -> {
-            String owner = run.getFirstSegmentOwner();
-            run.getCluster()
-                    .getStore()
-                    .setFaultInjector(request -> request.key().contains("/segment/")
-                                    && request.clientName().equals(owner)
-                            ? new StoreFault.Fail(ObjectStoreException.Kind.REJECTED)
-                            : new StoreFault.None());
+            failRequests(run, List.of(run.getFirstSegmentOwner()), "/segment/", kind);
 
-            boolean succeeded = run.waitUntil(read);
+            CompletableFuture<Boolean> succeeded = run.getScheduler().fork("read", () -> run.waitUntil(read));
+            assertThat(run.getScheduler().await(run.measureLatency(succeeded)))
+                    .as("the delay, which must not need a client that waits for the container's damage report")
+                    .isLessThan(MAX_CALL_LATENCY.dividedBy(2));
+            assertThat(succeeded).isCompletedWithValue(true);
+        });
+    }
 
-            KnownBug.expectFailure(
-                    "bug-node-with-wrong-reads-keeps-container",
-                    () -> assertThat(succeeded).isTrue());
+    @ParameterizedTest
+    @EnumSource(names = {"REJECTED", "TRANSIENT"})
+    void readsThatAreRefusedForAllNodesExcludeNoNode(ObjectStoreException.Kind kind) {
+        runWithStoredPayload((run, read) -> {
+            failRequests(run, run.getCluster().getNodeHosts(), "/segment/", kind);
+
+            assertThat(run.waitUntil(() -> read.getAsBoolean() || hasExclusionForWrongReads(run)))
+                    .isFalse();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10})
+    void storeOutageOfTheOwnerIsNoWrongRead(int outageSeconds) {
+        runWithStoredPayload((run, read) -> {
+            failRequests(run, List.of(run.getFirstSegmentOwner()), "", ObjectStoreException.Kind.REJECTED);
+            var _ = run.getScheduler().fork("read", read::getAsBoolean);
+            run.getScheduler().sleep(Duration.ofSeconds(outageSeconds));
+            run.getCluster().getStore().setFaultInjector(_ -> new StoreFault.None());
+
+            assertThat(run.waitUntil(() -> hasExclusionForWrongReads(run))).isFalse();
         });
     }
 
@@ -316,7 +337,21 @@ class FailoverScenarioTest {
 
     private static void injectWrongReads(
             ClusterSimulation run, List<String> hosts, String keyPart, boolean reportsAbsent) {
-        StoreFault fault = reportsAbsent ? new StoreFault.ReportAbsent() : new StoreFault.CorruptResponse();
+        injectStoreFault(
+                run, hosts, keyPart, reportsAbsent ? new StoreFault.ReportAbsent() : new StoreFault.CorruptResponse());
+    }
+
+    private static void failRequests(
+            ClusterSimulation run, List<String> hosts, String keyPart, ObjectStoreException.Kind kind) {
+        injectStoreFault(run, hosts, keyPart, new StoreFault.Fail(kind));
+    }
+
+    private static boolean hasExclusionForWrongReads(ClusterSimulation run) {
+        return run.getCluster().getAssignments().getAssignment().getMembersList().stream()
+                .anyMatch(entry -> entry.getExclusion() == Exclusion.WRONG_READS);
+    }
+
+    private static void injectStoreFault(ClusterSimulation run, List<String> hosts, String keyPart, StoreFault fault) {
         run.getCluster()
                 .getStore()
                 .setFaultInjector(request ->
