@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.EnsembleRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
+import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
@@ -31,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -103,6 +106,58 @@ class StoreIdentityTest {
                 .succeedsWithin(TIMEOUT)
                 .isInstanceOf(WrongStoreException.class);
         assertThat(readText("node-0")).isEqualTo("AB");
+    }
+
+    @Test
+    void acceptedRestoreReusesNoLogKeyOfTheDiscardedHistory() {
+        InMemoryObjectStore backup = copyBucket();
+        appendInLaterEpochsAndCrash();
+
+        startNode("node-0", backup, "copy");
+
+        assertThat(acceptRestoreAndFindReusedLogKeys(backup)).isEmpty();
+    }
+
+    @Test
+    void acceptedRestoreWithAnEmptyZooKeeperReusesNoLogKeyOfTheDiscardedHistory() throws IOException {
+        InMemoryObjectStore backup = copyBucket();
+        appendInLaterEpochsAndCrash();
+
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("node-0", backup, ensemble);
+            List<String> reusedKeys = acceptRestoreAndFindReusedLogKeys(backup);
+            cluster.getNode("node-0").close();
+
+            KnownBug.expectFailure(
+                    "bug-restore-reuses-keys", () -> assertThat(reusedKeys).isEmpty());
+        }
+    }
+
+    private void appendInLaterEpochsAndCrash() {
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+            cluster.getNode("node-0").drainAndClose();
+            cluster.startNode("node-0");
+            appendText("node-0", "B");
+        }
+        cluster.getNode("node-0").close();
+    }
+
+    /** Returns the keys of a new append's log chunks in {@code backup}, if the original store has their epoch too. */
+    private List<String> acceptRestoreAndFindReusedLogKeys(InMemoryObjectStore backup) {
+        awaitConflict("node-0", "is a copy");
+        callNode("node-0", client -> client.getAdmin().acceptRestore());
+        assertThat(readText("node-0")).isEqualTo("A");
+        Set<String> earlierKeys = Set.copyOf(backup.getObjects().keySet());
+        appendText("node-0", "C");
+        List<ChunkKey> newKeys = backup.getObjects().keySet().stream()
+                .filter(key -> key.contains("/log/") && !earlierKeys.contains(key))
+                .map(key -> ChunkKey.parse(key).orElseThrow())
+                .toList();
+        assertThat(newKeys).isNotEmpty();
+        return newKeys.stream()
+                .filter(key -> cluster.getStore().exists(new EpochKey(key.containerId(), key.epoch()).format()))
+                .map(ChunkKey::format)
+                .toList();
     }
 
     @Test

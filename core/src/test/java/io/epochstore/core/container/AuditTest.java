@@ -10,6 +10,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.simulation.SimulatedBuckets;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.scheduler.SchedulerSettings;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -58,6 +60,29 @@ class AuditTest {
             assertThat(cluster.findKeys("")).doesNotContainAnyElementsOf(lateKeys);
             assertThat(cluster.readAll(third, writer)).isEqualTo("data");
         });
+    }
+
+    @Test
+    void failingListingsOfOneLogBucketDoNotStopTheAuditOfTheOthers() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+                    cluster.openContainer("a").close();
+                    cluster.await(cluster.openContainer("b").collectNow());
+                    buckets.setDeniedListings(Set.of(1));
+                    cluster.getObjects().put(FIRST_ORPHAN, new byte[1]);
+
+                    cluster.sleepMillis(1_800_000);
+                    KnownBug.expectFailure(
+                            "bug-failing-listing-stops-audit",
+                            () -> assertThat(cluster.findKeys(FIRST_ORPHAN)).isEmpty());
+
+                    buckets.setDeniedListings(Set.of());
+                    cluster.sleepMillis(1_800_000);
+                    assertThat(cluster.findKeys(FIRST_ORPHAN)).isEmpty();
+                });
     }
 
     @Test

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CollectionTest {
     private static final GcSettings DEFAULT = GcSettings.DEFAULT;
@@ -142,6 +144,30 @@ class CollectionTest {
             cluster.sleepMillis(120_000);
             assertThat(cluster.findKeys("/segment/")).isEmpty();
             assertThat(container.getStatus().backlog().gc().garbageChunks()).isZero();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TRANSIENT", "THROTTLED"})
+    void failingDeletionsInOneBucketDoNotStopTheCollectionOfAnother(ObjectStoreException.Kind kind) {
+        runScenario(SMALL_BATCHES, cluster -> {
+            cluster.useBuckets(2, 0);
+            Container container = cluster.openContainer("a");
+            Writer writer = writeChunks(cluster, container, 60);
+            cluster.injectFault(
+                    request -> request.operation() == Operation.DELETE
+                            && request.keys().stream().anyMatch(key -> key.endsWith(".b1")),
+                    new StoreFault.Fail(kind));
+            assertThat(cluster.findKeys("/segment/")).anyMatch(key -> key.endsWith(".b0"));
+
+            cluster.await(container.deleteSegment(writer.segmentId()));
+            // Two deletions in each batch are recorded with the next checkpoint, every 15 s.
+            cluster.sleepMillis(600_000);
+            assertThat(cluster.findKeys("/segment/")).isNotEmpty().allMatch(key -> key.endsWith(".b1"));
+
+            cluster.clearFaults();
+            cluster.sleepMillis(120_000);
+            assertThat(cluster.findKeys("/segment/")).isEmpty();
         });
     }
 

@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -80,6 +81,7 @@ public final class SimulatedBuckets {
     private int lostBucket = NO_BUCKET;
     private final Map<Integer, Duration> clockSkews = new HashMap<>();
     private int lossyBucket = NO_BUCKET;
+    private Set<Integer> bucketsWithDeniedListings = Set.of();
     private final Map<String, byte[]> lostClusterObjects = new HashMap<>();
     private TemporaryFault temporaryFault = NO_FAULT;
 
@@ -201,6 +203,10 @@ public final class SimulatedBuckets {
     public void restoreBucket() {
         getClusterObjects(lossyBucket).getObjects().putAll(lostClusterObjects);
         lostBucket = NO_BUCKET;
+    }
+
+    public void setDeniedListings(Set<Integer> buckets) {
+        bucketsWithDeniedListings = buckets;
     }
 
     /** Makes {@code bucket} report a time that is {@code skew} ahead, whatever the skew of the store's clock. */
@@ -344,6 +350,9 @@ public final class SimulatedBuckets {
         @Override
         public ListPage list(String prefix, @Nullable String cursor) {
             applyFault();
+            if (bucketsWithDeniedListings.contains(index)) {
+                throw new ObjectStoreException(ObjectStoreException.Kind.REJECTED, "injected denial of a listing");
+            }
             ListPage page = delegate.list(prefix, cursor);
             return new ListPage(
                     page.objects().stream()

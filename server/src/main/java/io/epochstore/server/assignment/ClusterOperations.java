@@ -4,6 +4,7 @@ import static io.epochstore.server.assignment.VersionMismatchException.checkVers
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.Longs;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.Member;
@@ -110,8 +111,14 @@ public final class ClusterOperations {
             }
             assignment
                     .getContainersBuilderList()
-                    .forEach(entry ->
-                            entry.clearEpoch().clearServing().clearTarget().clearHint());
+                    .forEach(entry -> entry.setLastDiscardedEpoch(Longs.max(
+                                    entry.getLastDiscardedEpoch(),
+                                    entry.getEpoch(),
+                                    entry.getHint().getEpoch()))
+                            .clearEpoch()
+                            .clearServing()
+                            .clearTarget()
+                            .clearHint());
         });
     }
 

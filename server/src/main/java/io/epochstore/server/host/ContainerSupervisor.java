@@ -357,7 +357,13 @@ final class ContainerSupervisor {
         CompletableFuture<ListedEpoch> listing =
                 context.factory().listHighestEpoch(containerId, /* restoreAccepted= */ getRestoreCount() > 0);
         Futures.addListener(container.getTermination(), () -> listing.cancel(false));
-        return hint.withListedEpoch(scheduler.await(listing));
+        ListedEpoch listed = scheduler.await(listing);
+        // The last owner may have renewed its epoch without a report.
+        long discardedEpoch = listed.restoreAccepted()
+                ? context.coordinator().getView().getContainer(containerId).getLastDiscardedEpoch()
+                : 0;
+        long lastEpoch = Math.max(listed.epoch(), discardedEpoch == 0 ? 0 : discardedEpoch + 1);
+        return hint.withListedEpoch(new ListedEpoch(lastEpoch, listed.restoreAccepted()));
     }
 
     private void recordOpenFailure(Throwable cause) {

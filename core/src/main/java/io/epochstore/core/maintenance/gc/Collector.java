@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalState;
-import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.PackKey;
@@ -21,9 +20,11 @@ import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Backoff;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -68,6 +69,9 @@ public final class Collector {
 
     /** Confined to the loop. Passes over rows whose deletion failed, so that they cannot block the queue. */
     private long nextSequence;
+
+    /** Confined to the loop. The buckets that confirmed no deletion of the previous batch, unless all chunk buckets did so. */
+    private Set<Integer> failedBuckets = Set.of();
 
     /** Confined to the loop. A version that another journal record is known to follow. */
     private @Nullable JournalState supersededVersion;
@@ -158,8 +162,22 @@ public final class Collector {
     }
 
     private boolean isReachable(ChunkKey key) {
-        BucketDirectory buckets = context.store().buckets();
-        return buckets.isReachable(buckets.locate(key.format()));
+        return context.store().buckets().isReachable(locateKey(key));
+    }
+
+    private int locateKey(ChunkKey key) {
+        return context.store().buckets().locate(key.format());
+    }
+
+    private Set<Integer> findFailedBuckets(DeletionBatch batch, DeletionBatch deleted) {
+        Set<Integer> buckets = new HashSet<>();
+        batch.rows().forEach(row -> buckets.add(locateKey(row.key())));
+        deleted.rows().forEach(row -> buckets.remove(locateKey(row.key())));
+        BucketRecord record = context.store().buckets().getRecord();
+        return record.listInUse().stream()
+                        .allMatch(index -> buckets.contains(index) || record.getRole(index) == BucketRecord.Role.LOG)
+                ? Set.of()
+                : buckets;
     }
 
     /** A requested collection must not report success for marks that remain, except in a log bucket, which may be lost. */
@@ -204,8 +222,13 @@ public final class Collector {
         // Recording a batch adds journal records and table chunks, with which a small limit would never catch up.
         int maxJournalKeys = Math.max(maxRows, ObjectStore.MAX_DELETE_KEYS);
         DeletionBatch batch = context.host()
-                .readDurable(version ->
-                        DeletionBatch.readMarks(version, maxJournalKeys, nextSequence, maxRows, isDeletable));
+                .readDurable(version -> DeletionBatch.readMarks(
+                        version,
+                        maxJournalKeys,
+                        nextSequence,
+                        maxRows,
+                        isDeletable,
+                        key -> failedBuckets.contains(locateKey(key))));
         if (batch.isEmpty() && nextSequence == 0) {
             return BatchResult.EMPTY;
         }
@@ -229,6 +252,7 @@ public final class Collector {
             nextSequence = hasMoreRows ? batch.rows().getLast().sequence() + 1 : 0;
         }
         DeletionBatch deleted = batch.retainKeys(outcome.deletedKeys());
+        failedBuckets = outcome.isComplete() ? Set.of() : findFailedBuckets(batch, deleted);
         if (!deleted.isEmpty()) {
             collectedCount.addAndGet(
                     deleted.journalKeys().size() + (long) deleted.rows().size());
@@ -253,7 +277,8 @@ public final class Collector {
             Predicate<ChunkKey> isRestored =
                     key -> key.epoch() < version.journal().epoch()
                             && (key instanceof PackKey || key instanceof SegmentChunkKey);
-            return DeletionBatch.readMarks(version, Integer.MAX_VALUE, 0, maxRows, isRestored);
+            return DeletionBatch.readMarks(
+                    version, Integer.MAX_VALUE, 0, maxRows, isRestored, /* isInFailedBucket= */ _ -> false);
         });
         if (!marks.isEmpty()) {
             quarantineMarks(marks, _ -> QuarantineRow.RESTORE_REASON);

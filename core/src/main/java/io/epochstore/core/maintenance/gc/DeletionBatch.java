@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,19 +24,23 @@ import java.util.stream.Stream;
  * @param rows chunks that the tables mark
  */
 record DeletionBatch(DurableVersion version, List<ChunkKey> journalKeys, List<GarbageRow> rows) {
-    /** Reads the journal's oldest marks of each bucket, and those in the tables from {@code firstSequence} on, that are {@code isDeletable}. Blocks. */
+    /** Reads the journal's oldest marks of each bucket, and those in the tables from {@code firstSequence} on, that are {@code isDeletable}. Rows that {@code isInFailedBucket} get at most half of {@code maxRows}. Blocks. */
     static DeletionBatch readMarks(
             DurableVersion version,
             int maxJournalKeys,
             long firstSequence,
             int maxRows,
-            Predicate<ChunkKey> isDeletable) {
+            Predicate<ChunkKey> isDeletable,
+            Predicate<ChunkKey> isInFailedBucket) {
+        var failedBucketRowCount = new AtomicInteger();
         return new DeletionBatch(
                 version,
                 selectJournalKeys(version.journal().garbage(), maxJournalKeys, isDeletable),
                 version.metadata()
                         .scanGarbage(firstSequence)
                         .filter(row -> isDeletable.test(row.key()))
+                        .filter(row -> !isInFailedBucket.test(row.key())
+                                || failedBucketRowCount.incrementAndGet() <= maxRows / 2)
                         .limit(maxRows)
                         .toList());
     }
