@@ -9,6 +9,8 @@ The client promises an `IllegalStateException` instead.
 variants wait for. It repeats every 50 ms while a callback waits, since a function on another executor can return its stage later.
 
 **Still open.** `CompletableFuture.allOf`, and a stage that starts from the application's own future, are plain futures. Their `join` runs no code of the client, and deadlocks.
+No sound fix was found. The client can see that its callback thread is parked, but the JDK does not expose for which future, and a wait for an unrelated one is permitted.
+`join` also ignores interrupts, so nothing could make it throw. Replacing a stalled callback thread would run callbacks concurrently and out of order.
 
 **Cost.** A few small objects for each composed stage, and one more for each result.
 

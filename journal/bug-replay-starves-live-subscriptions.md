@@ -5,7 +5,7 @@ On 100 Mbit/s, 20 live subscriptions lagged by up to 60 s behind 16 replays.
 
 **Cause.** A live subscription paused whenever the stream was full. Replays, which have their bytes loaded, refilled the stream before its catch-up had finished a lookup.
 
-**Fix.** Subscriptions within 256 KiB of the tail have a second buffer on the stream. Replays still compete without an order, so one can wait until the others have ended.
+**Fix.** Subscriptions within 256 KiB of the tail have a second buffer on the stream. [Starvation among replays](bug-replay-starves-other-replays.md) was fixed later.
 
 **Cost.** Up to 4 MiB more for each stream, within the `deliveries` budget.
 

@@ -23,6 +23,22 @@ public interface TailListener<K> {
     }
 
     /**
+     * Like {@link #isReadyForTail}, for a resumed subscription that was live before its pause. Replays of short segments, which
+     * are near the tail too, must not starve it.
+     */
+    default boolean isReadyForResumedLive() {
+        return true;
+    }
+
+    /**
+     * Returns how many bytes the longest-waiting replay of a session may offer after {@link TailSession#resume()}, even if
+     * faster ones have filled the listener by the time that it has read them.
+     */
+    default int getReservedReplayBytes() {
+        return 0;
+    }
+
+    /**
      * Offers the next committed bytes of a subscription, which are at {@code index} of {@code source}.
      *
      * @param source borrowed until {@link #flush}, and shared, so its indexes must not change. It may be a whole log chunk

@@ -39,12 +39,18 @@ class TailTest {
         BooleanSupplier readiness = () -> true;
         boolean refusesData;
         boolean hasRoomForTail;
+        int reservedReplayBytes;
         int batchCount;
         int eventCount;
 
         @Override
         public boolean isReady() {
             return readiness.getAsBoolean();
+        }
+
+        @Override
+        public int getReservedReplayBytes() {
+            return reservedReplayBytes;
         }
 
         @Override
@@ -319,12 +325,34 @@ class TailTest {
                     }
 
                     assertThat(listener.eventCount).isGreaterThan(50);
-                    KnownBug.expectFailure(
-                            "bug-replay-starves-other-replays",
-                            () -> assertThat(listener.textById.values())
-                                    .filteredOn("new"::equals)
-                                    .hasSize(liveCount));
+                    assertThat(listener.textById.values())
+                            .filteredOn("new"::equals)
+                            .hasSize(liveCount);
                 });
+    }
+
+    @Test
+    void replaysProgressInRotationAlthoughAnotherContainerRefillsTheStream() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "replayed");
+            cluster.append(container, writer.newAppend(1, "0123456789".repeat(30_000)));
+            var listener = new RecordingListener();
+            listener.readiness = () -> false;
+            listener.reservedReplayBytes = 4;
+            TailSession<Long> session = container.openTailSession(listener);
+            for (long id = 0; id < 3; id++) {
+                session.subscribe(id, writer.segmentId(), 0);
+            }
+
+            for (int drainCount = 0; drainCount < 7; drainCount++) {
+                cluster.sleepMillis(1000);
+                session.resume();
+            }
+            cluster.sleepMillis(1000);
+
+            assertThat(listener.textById.values()).containsExactly("012345678901", "01234567", "01234567");
+        });
     }
 
     @Test

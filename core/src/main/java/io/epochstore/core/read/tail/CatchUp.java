@@ -124,7 +124,7 @@ final class CatchUp {
             } else if (!dispatcher.tryMakeLive(subscription, includedCommitCount)) {
                 scheduler.addSubscription(subscription);
             }
-        } else if (refused || !acceptsData()) {
+        } else if (refused || getAcceptedBytes() == 0) {
             subscription.pause();
             // A limit within a loaded buffer would otherwise cost a GET for each window.
             boolean withinBuffer = reader != null && reader.getNextOffset() < subscription.nextOffset;
@@ -145,8 +145,9 @@ final class CatchUp {
         }
     }
 
-    private boolean acceptsData() {
-        return subscription.acceptsData(requireNonNull(target).length() - subscription.nextOffset <= NEAR_TAIL_BYTES);
+    private long getAcceptedBytes() {
+        return subscription.getAcceptedBytes(
+                requireNonNull(target).length() - subscription.nextOffset <= NEAR_TAIL_BYTES);
     }
 
     /** A step that has resumed may still deliver. Otherwise the next pause ends the catch-up. */
@@ -172,13 +173,11 @@ final class CatchUp {
         long firstOffset = subscription.nextOffset;
         try {
             for (ByteBuf bytes = source.peekLoaded(); bytes != null; bytes = source.peekLoaded()) {
-                if (!acceptsData()
-                        || !dispatcher.offerBytes(
-                                subscription,
-                                source.getNextOffset(),
-                                bytes,
-                                bytes.readerIndex(),
-                                bytes.readableBytes())) {
+                int deliveredBytes = (int) (subscription.nextOffset - source.getNextOffset());
+                int length =
+                        deliveredBytes + (int) Math.min(bytes.readableBytes() - deliveredBytes, getAcceptedBytes());
+                if (!dispatcher.offerBytes(subscription, source.getNextOffset(), bytes, bytes.readerIndex(), length)
+                        || length < bytes.readableBytes()) {
                     return false;
                 }
                 delivered.add(source.takeLoaded());

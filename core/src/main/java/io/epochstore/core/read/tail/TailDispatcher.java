@@ -106,6 +106,7 @@ final class TailDispatcher {
             return false;
         }
         subscription.state = State.LIVE;
+        subscription.wasLive = true;
         for (LiveChunk chunk : missed) {
             try (LogChunk content = chunk.retainContent().orElseThrow()) {
                 content.header()
@@ -124,7 +125,8 @@ final class TailDispatcher {
         if (section.getEndOffset() > subscription.nextOffset) {
             // A listener that was ready gets the whole commit, since each subscription that is left out needs a
             // catch-up.
-            boolean ready = subscription.subscriber.needsFlush || subscription.acceptsData(/* nearTail= */ true);
+            boolean ready = subscription.subscriber.needsFlush
+                    || (subscription.isBelowLimit() && subscription.subscriber.listener.isReadyForTail());
             if (!ready
                     || !offerBytes(
                             subscription,

@@ -7,6 +7,7 @@ import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OwnershipConfirmer;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.LiveChunk;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -54,7 +55,11 @@ public final class TailRegistry {
         }
     }
 
+    /** The subscriptions race for the listener, and one that must read its bytes again loses. So each gets a reservation in rotation. */
     public void resume(TailSubscriber<?> subscriber) {
+        subscriber.awaitingResume.stream()
+                .min(Comparator.comparingLong(subscription -> subscription.reservationSerial))
+                .ifPresent(TailSubscription::reserveListenerBuffer);
         List.copyOf(subscriber.awaitingResume).forEach(this::resumeSubscription);
     }
 

@@ -21,6 +21,8 @@ public final class TailSubscriber<K> {
     /** Whether the listener has received an event since its last flush. */
     boolean needsFlush;
 
+    long nextReservationSerial;
+
     public TailSubscriber(TailListener<K> listener, NameScope scope, String tenant) {
         this.listener = listener;
         this.scope = scope;

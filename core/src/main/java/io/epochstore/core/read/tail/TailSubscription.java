@@ -1,5 +1,6 @@
 package io.epochstore.core.read.tail;
 
+import io.epochstore.core.api.TailListener;
 import org.jspecify.annotations.Nullable;
 
 /** The position of one subscriber in one segment. Confined to the epoch's executor. */
@@ -24,6 +25,13 @@ final class TailSubscription<K> {
     long nextOffset;
     long limitOffset = Long.MAX_VALUE;
     State state = State.CATCHING_UP;
+    boolean wasLive;
+
+    /** The listener has room for the bytes below this offset, even if it is not ready. */
+    long reservedEndOffset;
+
+    /** Orders the subscriptions of one subscriber by their start or their last reservation. */
+    long reservationSerial;
 
     @Nullable
     CatchUp catchUp;
@@ -42,17 +50,34 @@ final class TailSubscription<K> {
         this.segmentId = segmentId;
         this.serial = serial;
         this.nextOffset = nextOffset;
+        this.reservationSerial = subscriber.nextReservationSerial++;
     }
 
     boolean isBelowLimit() {
         return nextOffset < limitOffset;
     }
 
-    boolean acceptsData(boolean nearTail) {
-        return isBelowLimit() && (nearTail ? subscriber.listener.isReadyForTail() : subscriber.listener.isReady());
+    /** Returns how many bytes a catch-up may offer now. */
+    long getAcceptedBytes(boolean nearTail) {
+        if (!isBelowLimit()) {
+            return 0;
+        }
+        TailListener<K> listener = subscriber.listener;
+        boolean ready =
+                !nearTail ? listener.isReady() : wasLive ? listener.isReadyForResumedLive() : listener.isReadyForTail();
+        return ready ? Long.MAX_VALUE : Math.max(0, reservedEndOffset - nextOffset);
+    }
+
+    void reserveListenerBuffer() {
+        reservedEndOffset = nextOffset + subscriber.listener.getReservedReplayBytes();
+        reservationSerial = subscriber.nextReservationSerial++;
     }
 
     void pause() {
+        if (state == State.LIVE) {
+            // Live subscriptions would otherwise take the reservations of the replays.
+            reservationSerial = subscriber.nextReservationSerial++;
+        }
         state = State.PAUSED;
         if (isBelowLimit()) {
             subscriber.awaitingResume.add(this);

@@ -286,6 +286,22 @@ public final class SubscriptionStream {
             }
         }
 
+        /** Replays of short segments refill the second buffer, so there is a third. */
+        @Override
+        public boolean isReadyForResumedLive() {
+            synchronized (SubscriptionStream.this) {
+                return hasRoom(overflowBytes - MAX_BUFFERED_BYTES);
+            }
+        }
+
+        /** The sessions together reserve half of the second buffer. */
+        @Override
+        public int getReservedReplayBytes() {
+            synchronized (SubscriptionStream.this) {
+                return MAX_BUFFERED_BYTES / 2 / Math.max(1, sessions.size());
+            }
+        }
+
         @GuardedBy("SubscriptionStream.this")
         private boolean hasRoom(long bufferedBytes) {
             boolean ready = bufferedBytes < MAX_BUFFERED_BYTES && refusedBytes == 0;
