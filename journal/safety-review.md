@@ -39,7 +39,7 @@ seeds 1 to 100 and 2001 to 2200 pass.
 | `GarbageIsDeleted` | **Was looser:** an epoch whose seals were all deleted passed as a handoff. It now requires the seals that the next record names |
 | `LossFaults` skipped each epoch with a journal seal | **Was wider than its reason,** a claim in flight, which `wasClaimSent` tests exactly. Removed |
 | `LossFaults` skips an epoch whose successor's claim was sent | Sound: that contender cannot have the evidence of the loss |
-| `RequestContext.damagedAtStart` | Accepts one more case, rightly: a refusal by a container that was `DAMAGED` at the request. A fault must still explain it |
+| `RequestContext.damagedAtStart` | Accepts one more case, rightly: a refusal by a container that was `DAMAGED` at the request. But a fault of any age explained it, which [hid a bug](bug-damage-error-outlasts-repair.md). Its age is now limited |
 | `StoreMonitor` accepts a claim without seals | As strict: only from the previous owner, and any later content at the granted ends fails |
 | One more permanent object in six tests | As strict: the counts stay exact, and the design makes journal slot 1 permanent |
 | `AssignmentObserver` | Exempts only a restored, older entry whose target is the present owner. The next write is still compared |
@@ -47,7 +47,7 @@ seeds 1 to 100 and 2001 to 2200 pass.
 | `SimulatedObjectStore` with consumable content | It cannot compare released bytes, so it checks less for those uploads. Their checksums still cover a change |
 | `ThreeYears` | Same limits over longer windows, so more sensitive to a trend. The hottest container now shows that years 4 to 6 are flat, not year 3 |
 | `AuditTest` waits for each rotation step | Stricter: exactly 28 LISTs in place of at most 30, and a new case interrupts a step |
-| `ReadFaults` lets an error name a log copy that was never written | The same property for a slot: every stored copy must have a lasting 404, and no reader can tell those from the unwritten one |
+| `ReadFaults` let an error name only a log copy that was never written | **Was looser.** Removed: the message must list a written copy, so reads now list all copies |
 | `QueryLimiterTest`, `StalledReaderTest` | The budgets changed; both still test the exact boundary |
 | `CommitScheduleTest`, wrong 404s for epoch records, `MemoryIsReleased`, `ExactlyGarbageIsDeleted`, `RequestsCompleteInBoundedTime`, `hasDamagedContainer` | Stricter |
 

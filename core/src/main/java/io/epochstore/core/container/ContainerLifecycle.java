@@ -48,6 +48,8 @@ import org.slf4j.LoggerFactory;
  * TERMINATED   refused       none
  * </pre>
  *
+ * <p>In {@code DAMAGED}, a request that would get a permanent error is queued for the next takeover.
+ *
  * <p>Every phase goes to {@code TERMINATED} on close, on fencing and on any unexpected exception. No failure is
  * repaired in place: the next takeover recovers from the store, which is the one recovery path.
  */
@@ -77,11 +79,13 @@ final class ContainerLifecycle {
         }
     }
 
-    private record Request(Consumer<EpochOwner> start, Consumer<ContainerException> fail, boolean mutation) {
-        Request(Consumer<EpochOwner> start, Consumer<ContainerException> fail) {
-            this(start, fail, /* mutation= */ false);
-        }
+    private enum RequestKind {
+        QUERY,
+        MUTATION,
+        HANDOFF
     }
+
+    private record Request(RequestKind kind, Consumer<EpochOwner> start, Consumer<ContainerException> fail) {}
 
     private final NodeResources node;
     private final int containerId;
@@ -105,6 +109,7 @@ final class ContainerLifecycle {
     private ContainerException refusal;
     private Cancellable placementCheck = () -> {};
     private boolean renewalStarted;
+    private int queuedCountAtClaim;
     private Duration reserveDelay = MIN_RESERVE_DELAY;
     private @Nullable HandoffGrant issuedGrant;
     private volatile boolean retentionPaused;
@@ -137,7 +142,7 @@ final class ContainerLifecycle {
 
     /** Runs {@code start} on the executor once the container serves, or {@code fail} if it will not. */
     void submitRequest(Consumer<EpochOwner> start, Consumer<ContainerException> fail) {
-        executor.execute(() -> dispatch(new Request(start, fail)));
+        executor.execute(() -> dispatch(new Request(RequestKind.QUERY, start, fail)));
     }
 
     /** Runs {@code action} on the executor with the current owner, if any. It is neither queued nor refused. */
@@ -222,7 +227,7 @@ final class ContainerLifecycle {
         if (phase != Phase.SERVING) {
             command.detachPayloads(node.allocator());
         }
-        dispatch(new Request(current -> current.submitCommand(command), command::fail, /* mutation= */ true));
+        dispatch(new Request(RequestKind.MUTATION, current -> current.submitCommand(command), command::fail));
     }
 
     private void dispatch(Request request) {
@@ -230,21 +235,34 @@ final class ContainerLifecycle {
             case SERVING -> request.start().accept(requireNonNull(owner));
             case HANDING_OFF, TERMINATED -> request.fail().accept(refusal);
             case DAMAGED -> {
-                BlockedTakeover blocked = requireNonNull(blockedTakeover);
-                long nowNanos = node.environment().clock().nanoTime();
-                request.fail().accept(request.mutation() ? blocked.toMutationError(nowNanos) : blocked.toQueryError());
-            }
-            case NEW, OPENING, RENEWING -> {
-                if (queued.size() < MAX_QUEUED_REQUESTS) {
-                    queued.add(request);
+                ContainerException error = toDamageError(request);
+                if (error.getCode() == ErrorCode.UNAVAILABLE || request.kind() == RequestKind.HANDOFF) {
+                    request.fail().accept(error);
                 } else {
-                    request.fail()
-                            .accept(new ContainerException(
-                                    ErrorCode.OVERLOADED,
-                                    MAX_QUEUED_REQUESTS + " requests already wait for container " + containerId));
+                    // The damage may have ended, so a permanent error needs a takeover that starts after the request.
+                    enqueue(request);
                 }
             }
+            case NEW, OPENING, RENEWING -> enqueue(request);
         }
+    }
+
+    private void enqueue(Request request) {
+        if (queued.size() < MAX_QUEUED_REQUESTS) {
+            queued.add(request);
+        } else {
+            request.fail()
+                    .accept(new ContainerException(
+                            ErrorCode.OVERLOADED,
+                            MAX_QUEUED_REQUESTS + " requests already wait for container " + containerId));
+        }
+    }
+
+    private ContainerException toDamageError(Request request) {
+        BlockedTakeover blocked = requireNonNull(blockedTakeover);
+        return request.kind() == RequestKind.MUTATION
+                ? blocked.toMutationError(node.environment().clock().nanoTime())
+                : blocked.toQueryError();
     }
 
     private CompletableFuture<ContainerStatus> openOnce(Runnable startClaim) {
@@ -263,7 +281,9 @@ final class ContainerLifecycle {
                 finishHandoff();
             } else {
                 dispatch(new Request(
-                        current -> endEpoch(current, Phase.HANDING_OFF, onStopped), this::onHandoffRefused));
+                        RequestKind.HANDOFF,
+                        current -> endEpoch(current, Phase.HANDING_OFF, onStopped),
+                        this::onHandoffRefused));
             }
         });
     }
@@ -318,6 +338,7 @@ final class ContainerLifecycle {
     /** If damage stops {@code claim}, ordinary takeovers with {@code hint} follow. */
     private void serveAfter(CompletableFuture<EpochTransition.Claim> claim, TakeoverHint hint) {
         EpochTransition attempt = transition;
+        queuedCountAtClaim = queued.size();
         requestReserveIfStalled(attempt);
         continueAfter(attempt.getScope().getTakeoverAccount().whenReserveExceeded(), _ -> {
             if (attempt.equals(transition)) {
@@ -377,6 +398,10 @@ final class ContainerLifecycle {
         blockedTakeover = new BlockedTakeover(
                 damage, previous == null ? node.environment().clock().nanoTime() : previous.startNanos());
         phase = Phase.DAMAGED;
+        for (; queuedCountAtClaim > 0; queuedCountAtClaim--) {
+            Request request = queued.remove();
+            request.fail().accept(toDamageError(request));
+        }
         dispatchQueued();
         executor.schedule(DAMAGED_RETRY_DELAY, () -> {
             if (phase == Phase.DAMAGED) {
@@ -441,7 +466,9 @@ final class ContainerLifecycle {
     }
 
     private void dispatchQueued() {
-        while (!queued.isEmpty()) {
+        queuedCountAtClaim = 0;
+        // A request may be queued again, or terminate the instance, which empties the queue.
+        for (int count = queued.size(); count > 0 && !queued.isEmpty(); count--) {
             dispatch(queued.remove());
         }
     }

@@ -346,10 +346,10 @@ final class EpochRecovery {
             return written.content();
         }
         List<LogKey> copies = epochRecord.snapshot().listLogCopies(key);
-        throw CorruptObjectException.forMissingObject(
+        throw CorruptObjectException.forMissingCopies(
                 headerLoader.getQuorum().selectMissingCopy(copies),
-                "the journal of epoch " + getEpoch() + " lists it as live"
-                        + (copies.size() > 1 ? ", and none of " + copies + " was found" : ""));
+                copies,
+                "the journal of epoch " + getEpoch() + " lists it as live");
     }
 
     private static Stream<LogKey> streamInheritedKeys(JournalState state) {

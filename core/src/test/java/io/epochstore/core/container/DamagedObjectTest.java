@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +66,27 @@ class DamagedObjectTest {
                         ObjectKind.PACK,
                         ObjectKind.TABLE,
                         ObjectKind.SEGMENT);
+    }
+
+    @Test
+    void requestsDirectlyAfterARestoreSucceed() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.append(first, writer.newAppend(1, "x"));
+            String key = "c3/E1/log/O" + (cluster.await(first.handOff()).logOffset() - 1);
+            byte[] content = cluster.getObjects().remove(key);
+            Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+            var _ = second.open(TakeoverHint.NONE);
+            cluster.sleepMillis(100_000 + cluster.environment.random().nextInt(10_000));
+
+            cluster.getObjects().put(key, content);
+            var query = second.getSegmentInfo("truck");
+            var append = cluster.startAppend(second, writer.newAppend(2, "y"));
+
+            assertThat(cluster.await(query).segmentId()).isEqualTo(writer.segmentId());
+            assertThat(cluster.await(append)).isOne();
+        });
     }
 
     @ParameterizedTest

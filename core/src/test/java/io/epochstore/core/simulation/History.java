@@ -134,8 +134,15 @@ final class History {
     /** An object that the store was made to lose. */
     record ObjectLost(String key) implements Event {}
 
+    /** A lost object that is stored again. */
+    record ObjectRestored(String key, long timeMillis) implements Event {}
+
+    /** An interval in which a fault may have kept a node from finishing a takeover. */
+    record NodeDelayed(String nodeName, long startMillis, long endMillis) implements Event {}
+
     /** A read of a damaged object. {@code condition} is the word with which an error describes its fault, or empty. */
-    record DamagedObjectRead(String nodeName, String key, String condition, long tick) implements Event {}
+    record DamagedObjectRead(String nodeName, String key, String condition, long tick, long timeMillis)
+            implements Event {}
 
     /**
      * An error of {@code request} that names a damaged object.
@@ -143,7 +150,13 @@ final class History {
      * @param serving whether the instance had claimed an epoch, and was not blocked in another takeover
      */
     record DamageReported(
-            String request, String nodeName, boolean serving, long startTick, ErrorCode code, String message)
+            String request,
+            String nodeName,
+            boolean serving,
+            long startTick,
+            long startMillis,
+            ErrorCode code,
+            String message)
             implements Event {}
 
     /** A step that did not complete although all faults had ended. */

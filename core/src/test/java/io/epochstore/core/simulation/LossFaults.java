@@ -64,7 +64,7 @@ final class LossFaults {
                                     .anyMatch(instance ->
                                             instance.container().getStatus().state() == ContainerStatus.State.DAMAGED),
                             RarePath.TAKEOVER_STOPPED_BY_DAMAGE);
-            cluster.getLostObjects().restoreBlockingObjects();
+            cluster.getLostObjects().restoreBlockingObjects(run.simulation().getTimeMillis());
         }
         if (choices.drawOneIn(stepsPerLoss)) {
             Instance owner = choices.drawElement(instances);
@@ -81,11 +81,11 @@ final class LossFaults {
     void endFaults() {
         enabled = false;
         cluster.getSecondClaimants().setEnabled(false);
-        cluster.getLostObjects().restoreBlockingObjects();
+        cluster.getLostObjects().restoreBlockingObjects(run.simulation().getTimeMillis());
         run.store().addObserver(request -> {
             if (request.operation() == StoreRequest.Operation.CREATE
                     && request.key().contains("/journal/")) {
-                cluster.getLostObjects().restoreBlockingObjects();
+                cluster.getLostObjects().restoreBlockingObjects(run.simulation().getTimeMillis());
             }
         });
     }

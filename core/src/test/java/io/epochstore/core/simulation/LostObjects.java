@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The objects that the store has lost, with the copies from which an operator restores those that stop a container. */
 final class LostObjects {
@@ -79,8 +80,13 @@ final class LostObjects {
     }
 
     /** Restores the objects that stop a takeover. A seal, and a last journal record, stay lost. */
-    void restoreBlockingObjects() {
-        records.keySet().removeAll(copyBlockingObjects(store));
+    void restoreBlockingObjects(long nowMillis) {
+        Set<JournalKey> restoredRecords = copyBlockingObjects(store);
+        records.keySet().removeAll(restoredRecords);
+        Stream.concat(
+                        restoredRecords.stream().map(JournalKey::format),
+                        tailsByContainer.values().stream().flatMap(tail -> tail.objects().keySet().stream()))
+                .forEach(key -> history.addEvent(new History.ObjectRestored(key, nowMillis)));
         tailsByContainer.clear();
     }
 

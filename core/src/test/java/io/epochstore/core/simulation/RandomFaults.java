@@ -9,6 +9,7 @@ import io.epochstore.core.simulation.SimulatedCluster.Instance;
 import io.epochstore.core.simulation.SimulatedCluster.Node;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Futures;
 import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.Simulation;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** Moves containers, and injects faults into nodes, clocks and store requests. Each seed has its own fault rates. */
@@ -29,6 +31,8 @@ final class RandomFaults {
 
     private static final Duration DURATION = Duration.ofSeconds(45);
     private static final int STEPS_PER_ABANDONED_SEAL = 100;
+    private static final int MAX_STEP_MILLIS = 500;
+    private static final int RETRY_MILLIS = 1000;
     private static final int STEPS_PER_SUSPENSION = 80;
 
     /** A fault of all matching requests until {@code endMillis}. */
@@ -65,10 +69,12 @@ final class RandomFaults {
         var clocks = new ClockFaults(run);
         var losses = new LossFaults(run, readFaults);
         run.store()
-                .setFaultInjector(request -> cluster.getBuckets()
-                        .chooseFault(request)
-                        .or(() -> readFaults.chooseFault(request))
-                        .orElseGet(() -> chooseFault(request)));
+                .setFaultInjector(request -> recordDelay(
+                        request,
+                        cluster.getBuckets()
+                                .chooseFault(request)
+                                .or(() -> readFaults.chooseFault(request))
+                                .orElseGet(() -> chooseFault(request))));
         long endMillis = simulation.getTimeMillis() + DURATION.toMillis();
         long[] nextMoveMillis = new long[cluster.getContainerIds().size()];
         while (simulation.getTimeMillis() < endMillis) {
@@ -95,17 +101,49 @@ final class RandomFaults {
             if (choices.drawOneIn(stepsPerOutage)) {
                 outages.add(drawOutage());
             }
-            run.scheduler().sleep(choices.drawDuration(10, 500));
+            recordInterruptions(MAX_STEP_MILLIS);
+            run.scheduler().sleep(choices.drawDuration(10, MAX_STEP_MILLIS));
         }
+        recordInterruptions(FaultSchedule.MAX_FAULT_MILLIS);
         cluster.getBuckets().endTemporaryFault();
         readFaults.endFaults();
         run.store()
-                .setFaultInjector(request -> cluster.getBuckets()
-                        .chooseFault(request)
-                        .or(() -> readFaults.chooseFault(request))
-                        .orElseGet(StoreFault.None::new));
+                .setFaultInjector(request -> recordDelay(
+                        request,
+                        cluster.getBuckets()
+                                .chooseFault(request)
+                                .or(() -> readFaults.chooseFault(request))
+                                .orElseGet(StoreFault.None::new)));
         clocks.endFaults();
         losses.endFaults();
+    }
+
+    private StoreFault recordDelay(StoreRequest request, StoreFault fault) {
+        long startMillis = simulation.getTimeMillis();
+        LongConsumer recordUntil = endMillis ->
+                run.history().addEvent(new History.NodeDelayed(request.clientName(), startMillis, endMillis));
+        switch (fault) {
+            case StoreFault.None _, StoreFault.Duplicate _, StoreFault.PartialDelete _ -> {}
+            case StoreFault.Delay(Duration delay) -> recordUntil.accept(startMillis + delay.toMillis());
+            case StoreFault.HoldResponse(CompletableFuture<?> release) ->
+                Futures.addListener(release, () -> recordUntil.accept(simulation.getTimeMillis()));
+            default -> recordUntil.accept(startMillis + RETRY_MILLIS);
+        }
+        return fault;
+    }
+
+    /** A pause or a bucket outage may have started just after the previous step, and may last for another {@code maxRemainingMillis}. */
+    private void recordInterruptions(long maxRemainingMillis) {
+        long nowMillis = simulation.getTimeMillis();
+        for (Node node : cluster.getNodes()) {
+            if (node.process().isPaused()
+                    || node.process().isSuspended()
+                    || cluster.getBuckets().hasTemporaryFault()) {
+                run.history()
+                        .addEvent(new History.NodeDelayed(
+                                node.process().getName(), nowMillis - MAX_STEP_MILLIS, nowMillis + maxRemainingMillis));
+            }
+        }
     }
 
     /** A suspended owner usually keeps its container, so that it commits when it resumes. */

@@ -5,7 +5,6 @@ import com.google.common.collect.SetMultimap;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.EpochKey;
-import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableKey;
@@ -17,7 +16,6 @@ import io.epochstore.simulator.StoreRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -65,8 +63,12 @@ final class ReadFaults {
                 case null, default -> "";
             };
             History history = run.history();
-            history.addEvent(
-                    new DamagedObjectRead(request.clientName(), request.key(), condition, history.advanceTick()));
+            history.addEvent(new DamagedObjectRead(
+                    request.clientName(),
+                    request.key(),
+                    condition,
+                    history.advanceTick(),
+                    run.simulation().getTimeMillis()));
         }
         return fault;
     }
@@ -82,10 +84,6 @@ final class ReadFaults {
 
     private Optional<StoreFault> drawFault(StoreRequest request) {
         String key = request.key();
-        if (enabled && request.operation() == StoreRequest.Operation.READ && isUnwrittenCopyOfHiddenChunk(key)) {
-            damagedKeys.add(key);
-            return Optional.of(new StoreFault.ReportAbsent());
-        }
         if (!enabled
                 || request.operation() != StoreRequest.Operation.READ
                 || !run.store().getBackingStore().getObjects().containsKey(key)) {
@@ -123,25 +121,6 @@ final class ReadFaults {
                 chunk instanceof TableKey || chunk instanceof PackKey || chunk instanceof SegmentChunkKey;
             default -> true;
         };
-    }
-
-    /** If every written copy of a log chunk has a lasting 404, no reader can tell them from one that was never written. */
-    private boolean isUnwrittenCopyOfHiddenChunk(String key) {
-        NavigableMap<String, byte[]> objects = run.store().getBackingStore().getObjects();
-        if (lastingFaults.isEmpty()
-                || objects.containsKey(key)
-                || !(ChunkKey.parse(key).orElse(null) instanceof LogKey copy)) {
-            return false;
-        }
-        String slot = copy.inBucket(ChunkKey.HASHED).format();
-        Set<String> writtenCopies = objects.subMap(slot, slot + "/").keySet();
-        return !writtenCopies.isEmpty()
-                && writtenCopies.stream()
-                        .allMatch(written -> lastingFaults.stream()
-                                .anyMatch(lasting -> lasting.fault() instanceof StoreFault.ReportAbsent
-                                        && lasting.endMillis()
-                                                > run.simulation().getTimeMillis()
-                                        && lasting.keys().test(written)));
     }
 
     private void countDamagedStates() {

@@ -101,8 +101,8 @@ final class RequestContext {
         if (DamageIsContained.reportsDamage(message)) {
             ContainerStatus status = getContainer().getStatus();
             boolean serving = !damagedAtStart && status.epoch() > 0 && status.state() != ContainerStatus.State.DAMAGED;
-            history.addEvent(
-                    new DamageReported(name, instance.node().process().getName(), serving, startTick, code, message));
+            history.addEvent(new DamageReported(
+                    name, instance.node().process().getName(), serving, startTick, startMillis, code, message));
         }
     }
 

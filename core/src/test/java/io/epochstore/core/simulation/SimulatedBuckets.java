@@ -132,6 +132,10 @@ public final class SimulatedBuckets {
         return maxBucketCount;
     }
 
+    boolean hasTemporaryFault() {
+        return simulation.getTimeMillis() < temporaryFault.endMillis();
+    }
+
     Optional<StoreFault> chooseFault(StoreRequest request) {
         return request.operation() == StoreRequest.Operation.LIST ? Optional.empty() : findFault(locate(request.key()));
     }

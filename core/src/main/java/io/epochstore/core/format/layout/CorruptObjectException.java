@@ -1,6 +1,7 @@
 package io.epochstore.core.format.layout;
 
 import io.epochstore.objectstore.ObjectStoreException;
+import java.util.List;
 
 /** A stored object is damaged or unreadable, or is absent although committed state references it. */
 public sealed class CorruptObjectException extends RuntimeException
@@ -51,6 +52,11 @@ public sealed class CorruptObjectException extends RuntimeException
     /** Like {@link #forMissingObject(ChunkKey, String)}, for an object that belongs to no container. */
     public static CorruptObjectException forMissingObject(String key, String detail) {
         return new CorruptObjectException(key, detail, Condition.MISSING);
+    }
+
+    /** Like {@link #forMissingObject(ChunkKey, String)}, for a log chunk. {@code key} may be the one of its {@code copies} that was never written. */
+    public static CorruptObjectException forMissingCopies(LogKey key, List<LogKey> copies, String detail) {
+        return forMissingObject(key, detail + (copies.size() > 1 ? ", and none of " + copies + " was found" : ""));
     }
 
     /** Returns the exception for a GET that the store denies, because of a policy, an encryption key or a storage class. */

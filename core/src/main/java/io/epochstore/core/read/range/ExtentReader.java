@@ -66,11 +66,12 @@ public final class ExtentReader {
     private ByteBuf readLog(LogKey key, long segmentId, long offset, int length) {
         Optional<ByteBuf> bytes = Optional.empty();
         List<LogKey> copies = listCopies(log.store(), key);
-        Supplier<CorruptObjectException> missing = () -> CorruptObjectException.forMissingObject(
+        Supplier<CorruptObjectException> missing = () -> CorruptObjectException.forMissingCopies(
                 copies.stream()
                         .filter(copy -> log.store().buckets().isReachable(copy.bucket()))
                         .findFirst()
                         .orElse(key),
+                copies,
                 "an extent references it");
         if (log.readCommittedSlot(copies, /* awaitsLastCopy= */ true).slot()
                 instanceof Slot.Written<StoredLogHeader> written) {

@@ -138,7 +138,8 @@ final class SegmentSource implements ReadSource {
                             offset,
                             length,
                             _ -> throwIfCollected(chunk))
-                    .orElseThrow(chunk::newMissingException);
+                    .orElseThrow(() -> chunk.newMissingException(
+                            context.listLogCopies(chunk.getHeader().key())));
         } catch (CorruptObjectException failure) {
             throw UnreadableRangeException.withDefaultRange(
                     failure, operations.segmentId(), operations.startOffset(), operations.getEndOffset());
@@ -148,7 +149,8 @@ final class SegmentSource implements ReadSource {
     /** Ends the wait for a log bucket that is down, if a checkpoint or a successor explains why the others lack the chunk. */
     private void throwIfCollected(LiveChunk chunk) {
         if (!context.journal().getState().isLiveLog(chunk.getHeader().key())) {
-            throw chunk.newMissingException();
+            throw chunk.newMissingException(
+                    context.listLogCopies(chunk.getHeader().key()));
         }
         context.throwIfSuperseded();
     }

@@ -1,6 +1,7 @@
 package io.epochstore.core.state.segment;
 
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.LogChunk;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.StoredLogHeader;
@@ -45,8 +46,8 @@ public final class LiveChunk {
     }
 
     /** Returns the error for a read that found this chunk absent from the store. */
-    public CorruptObjectException newMissingException() {
-        return CorruptObjectException.forMissingObject(header.key(), "it is part of the live log");
+    public CorruptObjectException newMissingException(List<LogKey> copies) {
+        return CorruptObjectException.forMissingCopies(header.key(), copies, "it is part of the live log");
     }
 
     public StoredLogHeader toStoredHeader() {

@@ -82,7 +82,7 @@ final class LogContents implements AutoCloseable {
         try {
             addChunk(context.rereadOnFailure(() -> reader.readChunk(
                             header, context.listLogCopies(header.key()), _ -> context.throwIfSuperseded())
-                    .orElseThrow(chunk::newMissingException)));
+                    .orElseThrow(() -> chunk.newMissingException(context.listLogCopies(header.key())))));
         } catch (CorruptObjectException failure) {
             var content = new LogChunk(header, readUnverified(header));
             addChunk(content);
