@@ -13,4 +13,9 @@ write distinguishes the histories, and only a second copy keeps the bytes. Three
 A node that reopened its own container, however, used only ZooKeeper's position, which can be 5 s old. It now also uses the position at which its instance
 stopped (`ContainerSupervisor`), at no cost; `ReopenedContainerTest` fails without that. Evidence now also [survives later epochs](bug-evidence-below-later-epoch.md).
 
+**Attempt with a second write.** The fences are reads, and the progress records are periodic, so the proof covers both. A build in which each commit waited for its progress
+record did pass the test below: the successor reported the loss. It kept no byte, and the loss of that record too would reuse the offsets again. It also put the serial journal into each commit, with up to twice
+the PUTs and two more round trips, and stopped appends at the first delayed journal PUT. 22 of 482 other container and lost-tail tests failed. Some only assume a layout, but others bound the append latency under throttling and on a
+saturated network, the stall of a handoff, and the backlogs under frequent handoffs. It was dropped, since three log buckets keep the bytes too.
+
 **Test.** `LostTailTest.offsetOfAnUnreportedLastLogChunkIsNotReused`, an expected failure.

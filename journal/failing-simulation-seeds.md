@@ -10,3 +10,10 @@ Every change of the core shifts the seeds, so none is a lasting test. The second
 | An audit is unanswered after 10 minutes | 1 | The owner renewed its epoch every 5 to 20 s, up to epoch 154. The cause is unknown |
 | A corrupt log chunk is reported as missing | 1 | [Fixed](bug-corrupt-log-chunk-reported-missing.md) |
 | A leaked table chunk in the final check | 1 | A zombie's PUT executed between the check that ends the wait for background collection and the final check. The test gave the audit no time for it. A first change repeated the wait for any new leak of a fenced epoch. A review found it looser, since each repetition restarted the timeout. The wait now ends only with a check during which no fenced epoch got a PUT, within the one original timeout, and the final check has no exception |
+
+A later search of 4,750 seeds had two failures, and neither the event limit nor the unanswered audit recurred.
+
+| Failure | Analysis |
+|---|---|
+| "Its GETs fail while its bucket answers others" | [Fixed](bug-prefix-outage-taken-for-damage.md) |
+| A takeover takes 3.1 s | Open. A small budget runs three takeovers without hints one after another, each with about 240 requests on 12 connections. With those settings forced, 10 of 200 seeds failed, and the median was 2.70 s. A takeover now frees its admission before its claim, which gives 6 of 200 and 2.64 s (`LifecycleTest.pendingClaimHoldsNoTakeoverAdmission`). Most other requests detect lost slots or records, so they stay. In a trial, not promoting the collector's slot reads removed the slowest runs, but only 2 of the 10 failures |

@@ -145,7 +145,7 @@ public final class Takeover {
      * @throws IncompatibleStoreException if the latest epoch has an unsupported format version; nothing is sealed then
      */
     public RecoveredState claim(String ownerId, TakeoverHint hint) {
-        return account.runAdmitted(scheduler, () -> claimNextEpoch(ownerId, hint, Duration.ZERO));
+        return claimNextEpoch(ownerId, hint, Duration.ZERO);
     }
 
     /**
@@ -153,7 +153,7 @@ public final class Takeover {
      * {@link #claimRebuilt} fails with a {@link CorruptObjectException}. Safety does not depend on that.
      */
     public RecoveredState claimReserved(String ownerId, Duration duration) {
-        return account.runAdmitted(scheduler, () -> claimNextEpoch(ownerId, TakeoverHint.NONE, duration));
+        return claimNextEpoch(ownerId, TakeoverHint.NONE, duration);
     }
 
     /**
@@ -443,7 +443,16 @@ public final class Takeover {
         return exception.isMissing() && store.isSuperseded(recovery.getEpoch());
     }
 
+    private record PreparedClaim(EpochRecord epochRecord, RecoveredState state) {}
+
     private RecoveredState claimNextEpoch(String ownerId, TakeoverHint hint, Duration reservation) {
+        PreparedClaim claim = account.runAdmitted(scheduler, () -> prepareClaim(ownerId, hint, reservation));
+        // This holds no more memory than the new owner will, so the next takeover may start.
+        createRecord(claim.epochRecord());
+        return claim.state();
+    }
+
+    private PreparedClaim prepareClaim(String ownerId, TakeoverHint hint, Duration reservation) {
         Optional<EpochRecovery> latest = findEpochToSeal(hint);
         long lastSkippedEpoch = latest.map(recovery -> recovery.getEpochRecord().lastSkippedEpoch())
                 .orElse(0L);
@@ -468,13 +477,16 @@ public final class Takeover {
             epochRecord = EpochRecord.buildSuccessor(
                     store, ownerId, generateAttemptId(), skipped, EpochEnd.ofStoppedOwner(skipped, 0), timeMillis);
         }
-        createRecord(epochRecord.withReservation(reservation.isZero() ? 0 : timeMillis + reservation.toMillis()));
         JournalState snapshot = epochRecord.snapshot();
         account.releaseHeadersExcept(snapshot::isLiveLog);
-        return previous == null
-                ? new RecoveredState(snapshot, List.of())
-                : new RecoveredState(
-                        snapshot, previous.state().liveLog(), previous.state().logStart());
+        return new PreparedClaim(
+                epochRecord.withReservation(reservation.isZero() ? 0 : timeMillis + reservation.toMillis()),
+                previous == null
+                        ? new RecoveredState(snapshot, List.of())
+                        : new RecoveredState(
+                                snapshot,
+                                previous.state().liveLog(),
+                                previous.state().logStart()));
     }
 
     private EpochRecord buildFirstRecord(String ownerId) {

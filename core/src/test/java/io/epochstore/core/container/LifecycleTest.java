@@ -146,6 +146,20 @@ class LifecycleTest {
     }
 
     @Test
+    void pendingClaimHoldsNoTakeoverAdmission() {
+        runScenario(cluster -> {
+            CompletableFuture<Void> release = cluster.holdCreates("a", "/epoch/");
+            CompletableFuture<?> opened =
+                    cluster.createContainer("a", TestCluster.CONTAINER_ID).open(TakeoverHint.NONE);
+            cluster.sleepMillis(1000);
+
+            assertThat(cluster.getRuntime("a").getTakeoverUsage().usedBytes()).isZero();
+            release.complete(null);
+            cluster.await(opened);
+        });
+    }
+
+    @Test
     void queriesAndRangeReadsContinueAcrossRenewals() {
         ContainerConfig config = ContainerConfig.DEFAULT
                 .withJournalRecordsPerEpoch(16)
