@@ -16,7 +16,7 @@ the loss of one record no longer hides the end. The repair itself is unchanged.
 if its table chunk is lost too.
 
 **Limit.** If the following record is lost too, or the epoch is from before format 4, the container still stays closed until `repair --object`.
-That loss cannot be told from one of the log's last chunks.
+That loss cannot be told from one of the log's last chunks. Format 5 [adds that table row](bug-repair-leaves-lost-tail-closed.md).
 
 **Cost.** A few bytes in one journal record for each checkpoint.
 

@@ -1,4 +1,4 @@
-# `repair` can miss a table chunk that is lost together with several journal records (open)
+# `repair` can miss a table chunk that is lost together with several journal records (partly open)
 
 - **Found by** the model author of [the fix for one lost record](bug-repair-restores-outdated-rows.md), and by the repair simulation.
 - **Symptom.** A seal, a retention change, a deletion or a writer's sequence is undone without a report, or an empty segment disappears.
@@ -16,5 +16,10 @@
 
   The attempt was dropped. It contradicts the simulation's check that lost records alone cost nothing, which then failed on 4 of 30 seeds. An exact rule in more cases
   would need each table chunk to name the chunks that it replaces.
+- **Partial fix.** From format 5, a checkpoint's chunk states the range of log positions that it covers, and a merge's first output covers all earlier ones (`CheckpointRange`).
+  A gap between these ranges, or an end below a checkpoint that the journal or the log proves, shows a lost chunk. The repair then reports all segments. The checker is unchanged.
+  With 2 to 5 corrupt records, its failures fell from 39 to 9 of 800 histories with a lost chunk. Without one, the same 4 of 400 have needless seals as before.
+- **Still open.** A chunk without the counters has no range: a later output of a merge, or an earlier chunk of a checkpoint that needs several. Each would have to name its siblings.
 - **Also seen once**, and not traced: a segment that the repair restored and reported as uncertain referenced a pack that was absent afterwards.
-- **Test.** `LostMetadataRepairTest.lossOfATableChunkWithSeveralRecordsUndoesNoRetentionChangeWithoutAReport`, an expected failure.
+- **Tests.** In `LostMetadataRepairTest`: `lossOfATableChunkWithSeveralRecordsUndoesNoRetentionChangeWithoutAReport`, `lossOfAnEarlierCheckpointWithItsRecordsIsReported`,
+  and the expected failure `lossOfOneOutputOfAMergeWithSeveralRecordsIsReported`. The mutant `repair-ignores-checkpoint-gap`.

@@ -19,7 +19,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Bucket settings are checked only at start-up | [Fixed](bug-unchecked-buckets.md) | Except for a bucket that is accepted as unsafe |
 | Tools read one copy of a damaged extent | [Fixed](bug-repair-ignores-intact-copies.md) | |
 | `repair` makes a temporary absence permanent | [Fixed](bug-repair-gives-up-absent-object.md) | Unless listings omit the object too |
-| `repair` does not report every lost row | Partly open | [Fixed](bug-repair-restores-outdated-rows.md) for one lost record, [open](bug-repair-hides-lost-table-chunk.md) for several, where a fix was tried |
+| `repair` does not report every lost row | Partly open | [Fixed](bug-repair-restores-outdated-rows.md) for one lost record, and [partly](bug-repair-hides-lost-table-chunk.md) for several |
 | A lost last checkpoint of format 1 or 2 without appends undoes a seal | [Fixed](bug-lost-checkpoint-without-appends.md) | |
 | A container stays closed after a lossless repair | [Fixed](bug-lossless-repair-needs-seals.md) | Unless every record that shows the checkpoint's end is lost |
 | Retention continues after an acknowledged pause | [Fixed](bug-truncation-after-pause.md) | |
@@ -88,6 +88,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | After a restore, the audit deletes an earlier epoch's only copy | [Fixed](bug-audit-deletes-earlier-epoch-copy.md) | |
 | `repair` restores discarded bytes after the loss of a table chunk | [Fixed](bug-repair-restores-discarded-bytes.md) | Unless a repair preceded the acceptance, or the restored journal is lost |
 | `repair` discards the checkpoints of a lost journal tail | [Fixed](bug-repair-discards-lost-journal-tail.md) | If a marker or `--object` shows the loss. Seals all segments if no log chunk survives |
+| A container stays closed after the repair of a short lost journal tail | [Fixed](bug-repair-leaves-lost-tail-closed.md) | For epochs of format 5 |
 | `repair` releases a permanent journal slot | [Fixed](bug-repair-frees-first-journal-slot.md) | |
 | RSS can exceed the memory size | Open | Not tried |
 | Takeover bound excludes retries and waits | Open | Not tried, except for memory and bucket outages, above |

@@ -21,7 +21,9 @@ class FixtureBucketTest {
         "3, 2, false",
         "3, 2, true",
         "4, 2, false",
-        "4, 2, true"
+        "4, 2, true",
+        "5, 2, false",
+        "5, 2, true"
     })
     void storedBucketIsReadCompactedAndCollected(int formatVersion, int journalSealCount, boolean crashed) {
         runScenario(cluster -> {

@@ -13,6 +13,8 @@ public enum Counter {
     /** With {@link #PACK_HEAD_OFFSET}, the key below which there is no pack row. */
     PACK_HEAD_EPOCH(5),
     PACK_HEAD_OFFSET(6),
+    /** The end of the latest {@link CheckpointRange}. Formats 1 to 4 lack it. */
+    CHECKPOINT_END(7),
     /** The number of garbage rows. */
     GARBAGE_CHUNKS(10),
     /** The total size of the chunks of all garbage rows. */

@@ -223,6 +223,12 @@ public final class MetadataBatch extends MetadataView {
                 scanGarbage().findFirst().map(GarbageRow::sequence).orElseGet(() -> getCounter(Counter.GARBAGE_TAIL)));
     }
 
+    /** Records the {@link CheckpointRange} from the previous checkpoint up to slot {@code logOffset} of {@code epoch}. */
+    public void putCheckpointEnd(long epoch, long logOffset) {
+        changes.delete(CheckpointRange.encodeStartKey(getCounter(Counter.CHECKPOINT_END)));
+        putCounter(Counter.CHECKPOINT_END, CheckpointRange.computePosition(epoch, logOffset));
+    }
+
     private void addToGarbageTotals(int chunkCount, long sizeBytes) {
         putCounter(Counter.GARBAGE_CHUNKS, getCounter(Counter.GARBAGE_CHUNKS) + chunkCount);
         putCounter(Counter.GARBAGE_BYTES, getCounter(Counter.GARBAGE_BYTES) + sizeBytes);

@@ -20,6 +20,7 @@ import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.log.StoredLogHeader;
+import io.epochstore.core.format.metadata.CheckpointRange;
 import io.epochstore.core.recovery.CollectedJournal;
 import io.epochstore.core.recovery.EpochRecord;
 import java.util.ArrayList;
@@ -134,6 +135,11 @@ final class JournalSalvage {
     /** Returns a slot below which the log of the epoch is known to be checkpointed, even if by a lost record. */
     long getCheckpointedLogEnd() {
         return Math.max(state.logStart(), collectedLogEnd);
+    }
+
+    /** Returns a {@linkplain CheckpointRange#computePosition position} that a checkpoint is known to have reached, or 0. */
+    long getCheckpointedPosition() {
+        return getCheckpointedLogEnd() == 0 ? 0 : CheckpointRange.computePosition(epoch, getCheckpointedLogEnd());
     }
 
     /** Returns whether a progress marker proves the loss of the last records, whose number is unknown. */

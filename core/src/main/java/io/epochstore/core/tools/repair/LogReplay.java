@@ -1,5 +1,6 @@
 package io.epochstore.core.tools.repair;
 
+import com.google.common.primitives.Longs;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Format;
@@ -8,6 +9,7 @@ import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.log.StoredLogHeader;
+import io.epochstore.core.format.metadata.CheckpointRange;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.state.segment.CommitTimeBound;
@@ -38,8 +40,12 @@ final class LogReplay {
         this.output = output;
     }
 
-    void replayLog(LogSalvage log, SurvivingRows rows, JournalSalvage journal) {
-        replayedEnd = Math.max(journal.getCheckpointedLogEnd(), log.getSlots().getProvenOffset());
+    void replayLog(LogSalvage log, SurvivingRows rows, JournalSalvage journal, TableSalvage tables) {
+        replayedEnd = Longs.max(
+                journal.getCheckpointedLogEnd(),
+                log.getSlots().getProvenOffset(),
+                tables.getCheckpointedPosition()
+                        - CheckpointRange.computePosition(journal.getState().epoch(), 0));
         nextSerial = rows.getNextSerial();
         lastCommitTimeMillis = rows.getLastCommitTimeMillis();
         boolean mayBeUncommitted = false;
@@ -64,7 +70,13 @@ final class LogReplay {
                 }
             }
         }
-        if (journal.isTailLost() && replayedHeaders.isEmpty() && !log.getSlots().isSealedByOwner()) {
+        long logTimeMillis = replayedHeaders.isEmpty()
+                ? 0
+                : replayedHeaders.getLast().header().commitTimeMillis();
+        if ((journal.isTailLost()
+                        && replayedHeaders.isEmpty()
+                        && !log.getSlots().isSealedByOwner())
+                || tables.hasUnrecordedCheckpoint(journal, logTimeMillis)) {
             // No object shows where the last checkpoint ended, so a collected log cannot be told from a lost one.
             addLostChunk(log.getSlots().getKey(replayedEnd));
         }

@@ -16,6 +16,7 @@ import io.epochstore.core.format.log.LogChunk;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.log.StoredLogHeader;
+import io.epochstore.core.format.metadata.CheckpointRange;
 import io.epochstore.core.recovery.EpochRecord;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -111,9 +112,14 @@ final class LogSalvage {
         return copiesByKey.keySet();
     }
 
-    /** Returns whether a committed slot is absent that no surviving journal record has checkpointed. */
-    boolean hasCollectedSlot() {
-        return entries.stream().anyMatch(entry -> entry instanceof Vacant vacant && vacant.committed());
+    /** Returns the position after the last committed slot that is absent although no surviving journal record has checkpointed it, or 0. */
+    long getCollectedPosition() {
+        return entries.stream()
+                .mapToLong(entry -> entry instanceof Vacant(SystemChunkKey key, boolean committed) && committed
+                        ? CheckpointRange.computePosition(key.epoch(), key.offset() + 1)
+                        : 0)
+                .max()
+                .orElse(0);
     }
 
     List<LogHeader> getHeaders() {

@@ -19,6 +19,7 @@ import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.metadata.CheckpointRange;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataBatch;
@@ -85,7 +86,7 @@ final class Rebuild {
         segments = new SegmentDrafts(tables);
         rows = new SurvivingRows(tables, codec, segments, writers, output);
         replay = new LogReplay(context, segments, writers, output);
-        replay.replayLog(log, rows, journal);
+        replay.replayLog(log, rows, journal, tables);
         segments.deleteSupersededSegments();
         segments.distrustAgeLimits();
         discardedChunks = new DiscardedChunks(context, restorePoints, tables, log);
@@ -100,7 +101,8 @@ final class Rebuild {
      * @throws SourceChangedException if another object turns out to be unreadable
      */
     Result writeEpoch(Set<String> unreliableKeys, boolean tablesInconsistent) {
-        if (tablesInconsistent) {
+        // The last journal records may be lost without a trace, together with the intents of the log's checkpoints.
+        if (tablesInconsistent || segments.hasLostLogChunk()) {
             inventory.listStore();
         }
         // If this attempt commits, every other that has written to the next epoch has failed.
@@ -225,6 +227,7 @@ final class Rebuild {
                 fencingGeneration);
         output.putCounter(Counter.NEXT_SERIAL, fencingGeneration + 1);
         output.putCounter(Counter.LAST_COMMIT_TIME, lastCommitTimeMillis);
+        output.putCounter(Counter.CHECKPOINT_END, CheckpointRange.computePosition(fencedEpoch + 1, 0));
     }
 
     private void discardSystemChunks() {

@@ -6,10 +6,14 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Streams;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.metadata.CheckpointRange;
+import io.epochstore.core.format.metadata.Counter;
+import io.epochstore.core.format.metadata.RowCodec;
 import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.format.table.Row;
 import io.epochstore.core.format.table.SalvagedChunk;
@@ -93,8 +97,17 @@ final class TableSalvage {
     /** A chunk with a lower {@code age} takes precedence. */
     private record Candidate(TableKey key, Status status, int age, KeyRange bounds) {}
 
-    /** A chunk with at least one verified row. */
-    private record Source(Candidate chunk, Row firstRow, int lostBlockCount) {}
+    /**
+     * A chunk with at least one verified row.
+     *
+     * @param checkpointTimeMillis its {@link Counter#LAST_COMMIT_TIME}, or 0
+     */
+    private record Source(
+            Candidate chunk,
+            Row firstRow,
+            int lostBlockCount,
+            long checkpointTimeMillis,
+            CheckpointRange checkpoints) {}
 
     private record LostRange(ChunkKey cause, int age, KeyRange keys) {}
 
@@ -104,6 +117,7 @@ final class TableSalvage {
 
     private final RepairContext context;
     private final Inventory inventory;
+    private final RowCodec codec;
     private final boolean ordered;
     private final List<Source> sources = new ArrayList<>();
     private final List<LostRange> lostRanges = new ArrayList<>();
@@ -118,6 +132,7 @@ final class TableSalvage {
             TableSettings settings) {
         this.context = context;
         this.inventory = inventory;
+        codec = new RowCodec(context.getContainerId());
         ordered = journal.findLostKey().isEmpty();
         List<TableChunkDescriptor> tables = journal.getState().tables();
         if (!ordered) {
@@ -143,7 +158,8 @@ final class TableSalvage {
             }
         }
         inspectChunks(published);
-        if (journal.getPublications().mayHideLostChunk(log.hasCollectedSlot(), isStored.or(journal::isMarked))) {
+        if (journal.getPublications()
+                .mayHideLostChunk(log.getCollectedPosition() > 0, isStored.or(journal::isMarked))) {
             lostRanges.add(new LostRange(journal.findLostKey().orElseThrow(), 0, KeyRange.ALL));
         }
         if (!ordered || !lostRanges.isEmpty()) {
@@ -159,11 +175,70 @@ final class TableSalvage {
                     .filter(chunk -> chunk.status() != Status.OBSOLETE || !restorePoints.precedesRestore(chunk.key()))
                     .toList());
         }
+        if (!ordered && lacksCheckpoint(Math.max(journal.getCheckpointedPosition(), log.getCollectedPosition()))) {
+            lostRanges.add(new LostRange(journal.findLostKey().orElseThrow(), 0, KeyRange.ALL));
+        }
+    }
+
+    /** Returns the log position up to which the chunks that may be live have every checkpoint, or 0 before format 5. */
+    long getCheckpointedPosition() {
+        long position = 0;
+        for (CheckpointRange range : listCheckpointRanges()) {
+            if (range.startPosition() <= position) {
+                position = Math.max(position, range.endPosition());
+            }
+        }
+        return position;
+    }
+
+    /** Returns whether a checkpoint below {@code minPosition}, or below another one, is in no chunk that is stored or known to be lost. */
+    private boolean lacksCheckpoint(long minPosition) {
+        long endPosition = listCheckpointRanges().stream()
+                .mapToLong(CheckpointRange::endPosition)
+                .max()
+                .orElse(0);
+        boolean precedesFormat5 =
+                endPosition == 0 && streamLiveSources().anyMatch(source -> source.checkpointTimeMillis() > 0);
+        return !precedesFormat5
+                && getCheckpointedPosition() < Math.max(minPosition, endPosition)
+                && findLossCause(Table.COUNTERS.encodeKey(Counter.CHECKPOINT_END.getCode()))
+                        .isEmpty();
+    }
+
+    private Stream<Source> streamLiveSources() {
+        return sources.stream().filter(source -> source.chunk().status() != Status.OBSOLETE);
+    }
+
+    private List<CheckpointRange> listCheckpointRanges() {
+        return streamLiveSources()
+                .map(Source::checkpoints)
+                .sorted(Comparator.comparingLong(CheckpointRange::startPosition))
+                .toList();
     }
 
     /** Returns whether the order of the chunks is known, so that a row without a loss cause is exact. */
     boolean isOrdered() {
         return ordered;
+    }
+
+    /**
+     * Returns whether an obsolete chunk has a later operation than all other chunks and the log chunk of {@code logTimeMillis}. Then
+     * the end of {@code journal} or of the log is lost.
+     */
+    boolean hasUnrecordedCheckpoint(JournalSalvage journal, long logTimeMillis) {
+        // The latest epoch may be only the reservation of this repair.
+        long lastPublishingEpoch = journal.getState().tables().stream()
+                .mapToLong(table -> table.key().epoch())
+                .max()
+                .orElse(0);
+
+        Predicate<Candidate> isRecorded =
+                chunk -> chunk.status() != Status.OBSOLETE || chunk.key().epoch() < lastPublishingEpoch;
+        long recordedTimeMillis = sources.stream()
+                .filter(source -> isRecorded.test(source.chunk()))
+                .mapToLong(Source::checkpointTimeMillis)
+                .reduce(logTimeMillis, Math::max);
+        return sources.stream().anyMatch(source -> source.checkpointTimeMillis() > recordedTimeMillis);
     }
 
     /** Returns a damaged chunk that may have held a row whose key starts with {@code prefix}. */
@@ -281,14 +356,27 @@ final class TableSalvage {
         Optional<SalvagedChunk> content = Optional.ofNullable(salvaged.get());
         List<KeyRange> lost = content.map(SalvagedChunk::getLostRanges).orElse(List.of(chunk.bounds()));
         return new Inspection(
-                content.map(SalvagedChunk::iterateRows)
-                        .filter(Iterator::hasNext)
-                        .map(rows -> new Source(chunk, rows.next(), lost.size())),
+                content.filter(found -> found.iterateRows().hasNext())
+                        .map(found -> new Source(
+                                chunk,
+                                found.iterateRows().next(),
+                                lost.size(),
+                                findCheckpointTime(found),
+                                CheckpointRange.findIn(found.iterateRows(), codec))),
                 needed
                         ? lost.stream()
                                 .map(keys -> new LostRange(chunk.key(), chunk.age(), keys))
                                 .toList()
                         : List.of());
+    }
+
+    private long findCheckpointTime(SalvagedChunk content) {
+        byte[] key = Table.COUNTERS.encodeKey(Counter.LAST_COMMIT_TIME.getCode());
+        return Streams.stream(content.iterateRows())
+                .filter(row -> Arrays.equals(row.getKey(), key) && !row.isTombstone())
+                .mapToLong(codec::decodeNumber)
+                .findFirst()
+                .orElse(0);
     }
 
     private Cursor openCursor(Source source) {

@@ -46,6 +46,7 @@ final class Publication implements Transaction {
                 getLogStart());
         ChangedRows.writeRows(new Snapshot(base.metadata(), log), tables);
         LogKey last = log.getLast().getHeader().key();
+        tables.getBatch().putCheckpointEnd(last.epoch(), last.offset() + 1);
         edits.add(new JournalEdit.AdvanceLog(last.epoch(), last.offset() + 1, LiveChunk.sumSizeBytes(log)));
         // The same record drops the marks of the chunks that damaged extents keep, so no version ever contains them.
         checkpoints.stream()

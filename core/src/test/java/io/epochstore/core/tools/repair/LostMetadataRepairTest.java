@@ -10,6 +10,7 @@ import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.format.table.SalvagedChunk.KeyRange;
@@ -21,6 +22,7 @@ import io.epochstore.simulator.StoreFault;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Repairs after the loss of a journal record, an epoch record or a table chunk together with another object. */
 class LostMetadataRepairTest {
     private static final RetentionPolicy SIZE_LIMIT = new RetentionPolicy(0, 1 << 20);
+    private static final long SEED_WITH_SMALL_TABLES = 1;
 
     /** The table chunk with the seal is one of level 0 after one earlier checkpoint, and a merge's output after three. */
     @ParameterizedTest
@@ -85,10 +88,67 @@ class LostMetadataRepairTest {
 
             boolean isUndone = fixture.getInfo().retention().equals(SIZE_LIMIT)
                     && report.uncertainSegments().isEmpty();
+            assertThat(isUndone).isFalse();
+        });
+    }
+
+    /** A later checkpoint survives, so only its start shows the loss. */
+    @Test
+    void lossOfAnEarlierCheckpointWithItsRecordsIsReported() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Container container = fixture.owner.container();
+            cluster.sleepMillis(100);
+            JournalKey start = cluster.recoverVersion().getJournalEnd();
+            cluster.await(container.sealSegment(fixture.segmentId));
+            cluster.await(container.collectNow());
+            String tableKey =
+                    cluster.recoverVersion().journal().tables().getLast().key().format();
+            cluster.await(container.createSegment("later", RetentionPolicy.KEEP_ALL, 0));
+            cluster.await(container.collectNow());
+
+            assertThat(repairLostTableAndRecords(fixture, tableKey, start).segmentsMayBeMissing())
+                    .isTrue();
+        });
+    }
+
+    /** The lost chunk is not the one with the counters. */
+    @Test
+    void lossOfOneOutputOfAMergeWithSeveralRecordsIsReported() {
+        RepairCluster.runScenario(SEED_WITH_SMALL_TABLES, cluster -> {
+            var fixture = new RepairTest.Fixture(cluster);
+            Container container = fixture.owner.container();
+            cluster.sleepMillis(100);
+            JournalKey start = cluster.recoverVersion().getJournalEnd();
+            for (int index = 0; index < 6; index++) {
+                cluster.await(container.createSegment(index + "x".repeat(100), RetentionPolicy.KEEP_ALL, 0));
+                cluster.await(container.collectNow());
+            }
+            cluster.sleepMillis(30_000);
+            TableChunkDescriptor lostTable = cluster.recoverVersion().journal().tables().stream()
+                    .filter(table -> table.level() > 0 && Table.ofKey(table.firstKey()) != Table.COUNTERS)
+                    .findFirst()
+                    .orElseThrow();
+
+            RepairReport report =
+                    repairLostTableAndRecords(fixture, lostTable.key().format(), start);
+
             KnownBug.expectFailure(
                     "bug-repair-hides-lost-table-chunk",
-                    () -> assertThat(isUndone).isFalse());
+                    () -> assertThat(report.segmentsMayBeMissing()).isTrue());
         });
+    }
+
+    private static RepairReport repairLostTableAndRecords(
+            RepairTest.Fixture fixture, String tableKey, JournalKey start) {
+        fixture.owner.process().kill();
+        fixture.cluster.sleepMillis(1000);
+        LongStream.range(
+                        start.offset(),
+                        fixture.cluster.recoverVersion().getJournalEnd().offset())
+                .forEach(offset ->
+                        fixture.damageObject(start.withOffset(offset).format(), InjectedDamage.Kind.FLIP_LAST_BYTE));
+        fixture.damageObject(tableKey, InjectedDamage.Kind.DELETE);
+        return fixture.repairOnce();
     }
 
     @Test

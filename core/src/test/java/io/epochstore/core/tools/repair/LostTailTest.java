@@ -24,6 +24,7 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
+import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.ContainerInspector;
@@ -35,6 +36,7 @@ import io.epochstore.simulator.StoreRequest;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -462,11 +464,69 @@ class LostTailTest {
             runRepair(cluster, hasMarker ? List.of() : List.of(firstLost), /* releaseQuarantine= */ false);
 
             fixture.owner = cluster.startNode(owner.evidence());
+            cluster.waitForState(fixture.owner, ContainerStatus.State.SERVING);
             assertThat(cluster.await(fixture.owner.container().getSegmentInfo(sealedId)))
                     .returns("sealed", SegmentInfo::name)
                     .returns(true, SegmentInfo::sealed);
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("x".repeat(owner.length()));
             assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    /** The lost records have checkpointed and collected the whole log. The longer runs include a table merge. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void containerServesAfterTheRepairOfALostJournalTailWithoutMarkers(boolean reportsKey) {
+        IntStream.rangeClosed(3, 12)
+                .forEach(lostCount -> runScenario(0, cluster -> {
+                    CrashedOwner owner = appendAndCrash(cluster, 5, /* checkpointsEachAppend= */ true);
+                    SystemChunkKey firstLost = loseSlots(cluster, owner.journalEnd(), lostCount, 0);
+                    cluster.getObjects().keySet().removeIf(key -> key.contains("/progress/"));
+
+                    // If no object shows the loss, a node reports the key.
+                    if (reportsKey || cluster.runRepair().isEmpty()) {
+                        runRepair(cluster, List.of(firstLost), /* releaseQuarantine= */ false);
+                    }
+
+                    RepairCluster.Node node = cluster.startNode(owner.evidence());
+                    cluster.waitForState(node, ContainerStatus.State.SERVING);
+                    assertThat(cluster.readText(node.container(), owner.segmentId(), 0, Long.MAX_VALUE))
+                            .as("after the loss of %s records", lostCount)
+                            .isEqualTo("x".repeat(owner.length()));
+                }));
+    }
+
+    /** A seal in the slot of a lost record does not fence an owner that has passed it. */
+    @Test
+    void repairSealsTheJournalAboveItsProgressMarkers() {
+        runScenario(0, cluster -> {
+            CrashedOwner owner = appendAndCrash(cluster, 8, /* checkpointsEachAppend= */ true);
+            loseSlots(cluster, owner.journalEnd(), 2 * JournalProgress.INTERVAL + 2, 0);
+
+            cluster.runRepair();
+
+            assertThat(EpochRecord.read(cluster.openStore(), 2).orElseThrow().previousJournalEnd())
+                    .isGreaterThanOrEqualTo(owner.journalEnd().offset() - JournalProgress.INTERVAL);
+        });
+    }
+
+    /** Only the surviving log chunk shows damage, and no surviving record has the intent of the pack. */
+    @Test
+    void repairKeepsTheBytesOfACheckpointWhoseRecordsAreLostWithoutATrace() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.collectGarbage();
+            long firstLostOffset = cluster.recoverVersion().getJournalEnd().offset();
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            fixture.appendText("bbb");
+            JournalKey end =
+                    crashOwner(cluster, fixture.owner, fixture.segmentId, 6).journalEnd();
+            loseSlots(cluster, end, (int) (end.offset() - firstLostOffset), 0);
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/progress/"));
+
+            assertThat(fixture.repairOnce().lostRanges()).isEmpty();
+
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
         });
     }
 

@@ -1,0 +1,13 @@
+# After the loss of a few last journal records, a repaired container stayed closed
+
+- **Found by** an independent model tester of [the fix for a lost journal tail](bug-repair-discards-lost-journal-tail.md).
+- **Symptom.** The store lost the last 3 to 5 journal records. `repair` exited with 0, and 2 of 31 containers kept answering `DATA_CORRUPTED`.
+- **Cause.** The lost records had checkpointed and collected the whole log. No object stated its end, so the repair recorded a lower one than the cluster's evidence had.
+- **Fix.** From format 5, each checkpoint writes its log end into its table chunk, and the repair uses it. If nothing shows the lost records, the repair cannot use that chunk.
+  It then finds that the chunk is newer than all surviving state, and seals and reports the segments, which also satisfies the evidence.
+- **Sibling.** Without the intents in the lost records, the repair did not find the checkpoint's packs, and gave up their bytes. It now lists the store whenever a log chunk counts as lost.
+- **Failed attempt.** Sealing after every such checkpoint needs no new field, but contradicts `recoversACheckpointWhoseJournalRecordsAndLogAreGone`.
+- **Result.** Seeded histories that lost 1 to 9 last records were repaired with and without `--object`. Before, 22 of 704 stayed closed after a repair, and 3 lost bytes. Now none of 720 does.
+- **Limits.** If no object shows any damage, `repair` still does nothing without the journal key that the node reports. An epoch from before format 5 can still need a second `repair --object`.
+- **Cost.** Two rows in each checkpoint, and format 5. If the table chunk with the counters is lost while the live log is empty and an uncollected chunk repeats them, all segments are sealed.
+- **Tests.** In `LostTailTest`: `containerServesAfterTheRepairOfALostJournalTailWithoutMarkers` and `repairKeepsTheBytesOfACheckpointWhoseRecordsAreLostWithoutATrace`.
