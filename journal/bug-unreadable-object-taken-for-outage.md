@@ -1,4 +1,4 @@
-# An object that the store cannot read is taken for an outage (fixed for an owner's pack, segment and table chunks, otherwise open)
+# An object that the store could not read was taken for an outage
 
 - **Found by** independent model testers of the core and of the operator's tools.
 - **Symptom.** MinIO answers 503, or cuts the body, for an object that has failed its own checksum. Requests that needed the object waited without end, no status named it, and `fsck`, `repair` and `export` fail.
@@ -11,6 +11,11 @@
 - **Rejected.** MinIO's error code is the same when its drive is offline. A permanent error would be wrong under heavy throttling, which can
   also fail 60 attempts. A timeout cannot tell a failing GET from a queued one.
 - **Cost.** Each request for such a chunk takes about 20 s to fail. Each of up to 4 such chunks adds about 10 s and 32 GETs to a pass of `DamageMonitor`.
-- **Still open.** Epoch records, journal records and log chunks are retried without limit, since they decide fencing and commits. The tools are unchanged.
+- **Takeovers.** Records and log chunks are still retried without limit, since they decide fencing and commits. After 60 s in which the bucket was reachable, the status names the key.
+  It does not count as damaged metadata, so failover continues.
+- **Tools.** `ToolObjectStore` repeats the bounded retries three times, each followed by one GET of another key with the same prefix. `fsck` then reports the object and continues.
+  `repair` names it, says how to continue, and gives nothing up.
+- **Still open, without a test.** `export`, an owner's GETs of log chunks, and the cancellable GETs of a log with three copies are unchanged.
 - **Tests.** In `PersistentStoreFaultTest`: `objectWhoseGetsAlwaysFailIsReportedAsDamaged`, `compactionKeepsAPackWhoseGetsAlwaysFail`,
-  `objectStaysReportedWhileOnlyGetsOfItsStartFail`, `outageOfAllGetsIsNotReportedAsDamage`, and the expected failure `journalRecordWhoseGetsAlwaysFailIsReportedAsDamaged`.
+  `objectStaysReportedWhileOnlyGetsOfItsStartFail`, `outageOfAllGetsIsNotReportedAsDamage`, and `journalRecordWhoseGetsAlwaysFailIsReportedAsDamaged`.
+  `RepairTest.toolsNameAnObjectWhoseGetsAlwaysFail`.

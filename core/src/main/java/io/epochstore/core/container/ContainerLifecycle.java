@@ -103,7 +103,7 @@ final class ContainerLifecycle {
     private final CompletableFuture<Termination> termination = new CompletableFuture<>();
 
     /** The transition to the next epoch. If it succeeds, its scope becomes {@code ownerScope}. */
-    private EpochTransition transition;
+    private volatile EpochTransition transition;
 
     private @Nullable EpochScope ownerScope;
     private ContainerException refusal;
@@ -206,7 +206,7 @@ final class ContainerLifecycle {
         ContainerStatus.State state = phase.reportedState;
         EpochOwner current = owner;
         BlockedTakeover blocked = blockedTakeover;
-        Damage takeoverDamage = blocked == null ? Damage.NONE : blocked.toDamage();
+        Damage takeoverDamage = blocked == null ? transition.getScope().findUnreadableObject() : blocked.toDamage();
         return new ContainerStatus(
                 containerId,
                 state,
@@ -290,9 +290,7 @@ final class ContainerLifecycle {
 
     private void claimEpoch(TakeoverHint hint) {
         serveAfter(transition.claimEpoch(hint), hint);
-        if (node.buckets().getRecord().getBucketCount() > 1) {
-            abandonClaimIfBlocked(transition, hint);
-        }
+        abandonClaimIfBlocked(transition, hint);
     }
 
     /** A takeover that waits for a bucket would keep its admission and memory from those in healthy buckets. */
@@ -301,8 +299,10 @@ final class ContainerLifecycle {
             if (phase == Phase.TERMINATED || !attempt.equals(transition)) {
                 return;
             }
+            attempt.getScope().recordTakeoverWait(BLOCKED_CLAIM_CHECK_INTERVAL);
             attempt.getScope()
                     .findBlockingBucket()
+                    .filter(_ -> node.buckets().getRecord().getBucketCount() > 1)
                     .ifPresentOrElse(
                             bucket -> {
                                 replaceTransition();

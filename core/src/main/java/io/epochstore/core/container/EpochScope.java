@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.api.Damage;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.BackoffRereader;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -17,6 +18,7 @@ import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.TaskScope;
+import java.time.Duration;
 import java.util.Optional;
 
 /**
@@ -89,6 +91,14 @@ final class EpochScope {
     /** Returns an unreachable bucket for which the takeover waits. */
     Optional<Integer> findBlockingBucket() {
         return takeoverObjects.findBlockingBucket();
+    }
+
+    void recordTakeoverWait(Duration interval) {
+        takeoverObjects.recordWait(interval);
+    }
+
+    Damage findUnreadableObject() {
+        return takeoverObjects.findUnreadableObject();
     }
 
     long getRequestCount() {

@@ -77,15 +77,9 @@ final class OwnerObjectStore extends ForwardingObjectStore {
                 }
             }
             // Blocks throughout an outage of the bucket, which therefore fails only one round.
-            var _ = session.exists(getProbeKey(key));
+            var _ = session.exists(
+                    FenceKey.ofOutageProbe(ChunkKey.parse(key).orElseThrow()).format());
         }
-    }
-
-    /** Returns a key with the prefix and bucket of {@code key}, since a store can throttle or fail a single prefix. */
-    private static String getProbeKey(String key) {
-        ChunkKey chunk = ChunkKey.parse(key).orElseThrow();
-        return FenceKey.ofJournal(chunk.containerId(), chunk.epoch(), chunk.bucket())
-                .format();
     }
 
     /** Excludes the records and slots that decide fencing and commits. */

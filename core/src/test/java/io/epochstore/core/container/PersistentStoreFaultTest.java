@@ -317,10 +317,9 @@ class PersistentStoreFaultTest {
                     var takeover = second.open(TakeoverHint.NONE);
                     cluster.sleepMillis(300_000);
 
-                    KnownBug.expectFailure(
-                            "bug-unreadable-object-taken-for-outage",
-                            () -> assertThat(second.getStatus().damage().objects())
-                                    .isNotEmpty());
+                    assertThat(second.getStatus().damage().objects())
+                            .extracting(Damage.DamagedObject::key)
+                            .containsExactly(key);
                     cluster.clearFaults();
                     cluster.await(takeover);
                 });

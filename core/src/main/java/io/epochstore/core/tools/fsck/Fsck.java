@@ -15,6 +15,7 @@ import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
 import io.epochstore.core.tools.inspect.ChunkVerifier;
 import io.epochstore.core.tools.inspect.ContainerInspector;
+import io.epochstore.core.tools.inspect.ToolObjectStore;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Environment;
@@ -67,11 +68,11 @@ public final class Fsck {
             Environment environment,
             FsckOptions options) {
         this.buckets = buckets;
-        this.objects = objects;
+        this.objects = new ToolObjectStore(objects, buckets, damage -> damage);
         this.cluster = cluster;
         this.environment = environment;
         this.options = options;
-        this.chunks = new ChunkVerifier(objects, cluster.clusterId(), environment.scheduler());
+        this.chunks = new ChunkVerifier(this.objects, cluster.clusterId(), environment.scheduler());
     }
 
     /** Checks every container. Blocks. Damage in one container does not stop the check of the others. */

@@ -5,6 +5,7 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.tools.fsck.Fsck;
+import io.epochstore.core.tools.inspect.ToolObjectStore;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
@@ -40,7 +41,14 @@ public final class Repair {
             Environment environment,
             RepairOptions options,
             ToIntFunction<String> containerOfName) {
-        this.objects = objects;
+        // The object may be intact, so only the operator can give it up.
+        this.objects = new ToolObjectStore(
+                objects,
+                buckets,
+                damage -> new IllegalStateException(
+                        damage.getMessage()
+                                + ". Its container was not repaired. Restore a copy of the object, or delete its key and repeat the repair",
+                        damage));
         this.buckets = buckets;
         this.cluster = cluster;
         this.environment = environment;

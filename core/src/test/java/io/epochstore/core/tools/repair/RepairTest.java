@@ -13,8 +13,15 @@ import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.tools.fsck.Fsck;
+import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ForwardingObjectStore;
+import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
@@ -22,11 +29,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -162,6 +171,43 @@ class RepairTest {
             assertThat(cluster.runFsck().problems()).isEmpty();
             assertThat(cluster.getObjects()).containsKey(key);
         });
+    }
+
+    @Test
+    void toolsNameAnObjectWhoseGetsAlwaysFail() {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            fixture.owner.process().kill();
+            String key = fixture.getFirstChunkKey();
+            ObjectStore objects = failReads(cluster.store.getBackingStore(), key::equals);
+            cluster.repairStoreDecorator = store -> failReads(store, key::equals);
+            cluster.sleepMillis(1000);
+            Set<String> storedKeys = Set.copyOf(cluster.getObjects().keySet());
+
+            assertThat(new Fsck(objects, RepairCluster.CLUSTER, cluster.environment, FsckOptions.FULL)
+                            .run()
+                            .problems())
+                    .extracting(Problem::subject)
+                    .containsExactly(key);
+            assertThatThrownBy(cluster::runRepair).hasMessageContainingAll(key, "delete its key");
+            assertThat(cluster.getObjects().keySet()).isEqualTo(storedKeys);
+            ObjectStore unreachable = failReads(objects, other -> other.startsWith("c3/"));
+            assertThatThrownBy(new Fsck(unreachable, RepairCluster.CLUSTER, cluster.environment, FsckOptions.FULL)::run)
+                    .isInstanceOf(ObjectStoreException.class);
+        });
+    }
+
+    private static ObjectStore failReads(ObjectStore objects, Predicate<String> isFailing) {
+        return new ForwardingObjectStore(objects) {
+            @Override
+            public Optional<ObjectContent> read(String key, ByteRange range) {
+                if (isFailing.test(key)) {
+                    throw new ObjectStoreException(ObjectStoreException.Kind.THROTTLED, "503 SlowDownRead");
+                }
+                return delegate.read(key, range);
+            }
+        };
     }
 
     /** Format 1 collected a record's marks before the next record, so the loss of one record had this result. */
