@@ -84,7 +84,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Removed bytes stay in a partly truncated, quarantined or locked object | No bug | Documented: collection deletes whole objects |
 | A node overtakes `repair --object` with the next journal key | [Fixed](bug-node-overtakes-repair.md) | |
 | `repair` ignores an unreferenced copy after a restore | [Fixed](bug-repair-ignores-unreferenced-copies.md) | |
-| A restore of one bucket drops a whole epoch | [Fixed](bug-restore-drops-collected-epoch.md) | Unless its journal was partly copied, or none of its chunks survives |
+| A restore of one bucket drops a whole epoch | [Fixed](bug-restore-drops-collected-epoch.md) | [Unless](bug-restore-discards-epoch-silently.md) its journal was partly copied, or none of its chunks survives |
 | After a restore, the audit deletes an earlier epoch's only copy | [Fixed](bug-audit-deletes-earlier-epoch-copy.md) | |
 | `repair` restores discarded bytes after the loss of a table chunk | [Fixed](bug-repair-restores-discarded-bytes.md) | Unless a repair preceded the acceptance, or the restored journal is lost |
 | `repair` discards the checkpoints of a lost journal tail | [Fixed](bug-repair-discards-lost-journal-tail.md) | If a marker or `--object` shows the loss. Seals all segments if no log chunk survives |

@@ -17,7 +17,9 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.simulation.SimulatedBuckets;
+import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.simulator.StoreRequest;
 import java.util.List;
@@ -218,6 +220,32 @@ class RestoreTest {
             assertThat(cluster.readAll(startWithoutEvidence(cluster, /* restoreAccepted= */ true), writer))
                     .isEqualTo("restored;");
         });
+    }
+
+    @Test
+    void epochOfWhichNoChunkSurvivesIsNotDiscardedWithoutAReport() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    cluster.useBuckets(1, 0);
+                    Container owner = cluster.openContainer("original");
+                    cluster.append(owner, cluster.createSegment(owner, "truck").newAppend(1, "restored;"));
+                    Set<String> listedKeys = Set.copyOf(cluster.getObjects().keySet());
+                    Container successor = handOffContainer(cluster, owner);
+                    cluster.await(successor.collectNow());
+                    successor.close();
+                    cluster.sleepMillis(1000);
+                    cluster.getObjects().keySet().retainAll(listedKeys);
+
+                    FsckReport report = cluster.runFsck();
+
+                    KnownBug.expectFailure(
+                            "bug-restore-discards-epoch-silently",
+                            () -> assertThat(report.segments().isEmpty()
+                                            && report.problems().isEmpty())
+                                    .isFalse());
+                });
     }
 
     @Test
