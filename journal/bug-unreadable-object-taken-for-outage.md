@@ -15,7 +15,8 @@
   It does not count as damaged metadata, so failover continues.
 - **Tools.** `ToolObjectStore` repeats the bounded retries three times, each followed by one GET of another key with the same prefix. `fsck` then reports the object and continues.
   `repair` names it, says how to continue, and gives nothing up.
-- **Still open, without a test.** `export`, an owner's GETs of log chunks, and the cancellable GETs of a log with three copies are unchanged.
+- **Still open, without a test.** `export`, an owner's GETs of log chunks, and the tools' GETs in log buckets are unchanged. A first version included the latter, and
+  `repairOmitsAFencedCopyBesideTwoSeals` failed, since a quorum handles an unanswered copy itself.
 - **Tests.** In `PersistentStoreFaultTest`: `objectWhoseGetsAlwaysFailIsReportedAsDamaged`, `compactionKeepsAPackWhoseGetsAlwaysFail`,
   `objectStaysReportedWhileOnlyGetsOfItsStartFail`, `outageOfAllGetsIsNotReportedAsDamage`, and `journalRecordWhoseGetsAlwaysFailIsReportedAsDamaged`.
   `RepairTest.toolsNameAnObjectWhoseGetsAlwaysFail`.
