@@ -8,4 +8,5 @@
 - **Test:** `BucketOwnershipTest.relocationThroughAPortForwardIsRefusedWhileANodeRuns`.
 - **Still open:** a stopped original behind a port forward and [the snapshot of a lost server](bug-snapshot-cannot-be-relocated.md) give the command identical responses, and the second must be relocated.
   A refusal would therefore undo that fix. A complete one needs a bucket record with a URI and a store id for each endpoint of the store, which was not built. No data is lost.
+  The nodes could instead undo the relocation by themselves. That was rejected: it is `--take-over` without the operator's statement that no other store uses the bucket.
   The expected failure is `BucketOwnershipTest.stoppedOriginalStartsAfterARelocationThroughAPortForward`.

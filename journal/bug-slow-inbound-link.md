@@ -4,4 +4,6 @@
 - **Symptom.** Appends queue in front of one node for over 30 s, although other nodes are idle.
 - **Cause.** A node measures latency from an append's arrival, so it looks healthy. The client receives steady acknowledgements, so it neither forwards nor reports.
 - **Tried.** No fix. Only clients can measure this delay, and one client cannot tell the node's link from its own.
+  Forwarding through a peer could pass the test, which slows only one client's packets, but would cross the same slow link in reality. A move on one client's
+  report would let any client exclude a healthy node. A fix needs a second source, such as a transfer that a peer times.
 - **Test.** `FailoverScenarioTest.ownerWithSlowInboundLinkDelaysNoAppendBeyondTheBound`, an expected failure.

@@ -230,13 +230,28 @@ class FailureDetectorTest {
         monitorPeers(peerCount);
         peersAnswerRelay = true;
 
-        for (int tick = 0; tick < FailureDetector.SILENCE_TICKS; tick++) {
+        for (int tick = 0; tick < 3 * FailureDetector.SILENCE_TICKS; tick++) {
             reportPeerLost();
+            assertThat(detector.getHealth(PEER).isFailed()).isFalse();
             detector.onTick();
         }
 
         assertThat(detector.getHealth(PEER).isFailed()).isEqualTo(expectedFailed);
         assertThat(detector.suspectsSelf()).isEqualTo(!expectedFailed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void silenceThatAnotherMonitorConfirmsFailsPeerWithoutRelayedAnswer(boolean hasZooKeeper) {
+        monitorPeers(2);
+        zooKeeperReachable = hasZooKeeper;
+
+        for (int tick = 0; tick < FailureDetector.SILENCE_TICKS; tick++) {
+            reportPeerLost();
+            detector.onTick();
+        }
+
+        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.SILENT);
     }
 
     private void assertNoPeerFails(int peerCount) {
