@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,14 +16,20 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A future that the callback thread completes, or a stage that depends on one. A callback that waited for it without a
  * timeout would stop every result of the client permanently, so it gets an {@link IllegalStateException} instead.
+ *
+ * <p>In a plain future, a thread that has waited for it, or has run one of its asynchronous stages, also runs its remaining
+ * dependent actions. Those belong to the callback thread, so such threads depend on a private future instead.
  */
 final class CallbackFuture<T> extends CompletableFuture<T> {
     /** A function on another executor can return a future of the client after a callback has begun to wait. */
@@ -35,6 +42,12 @@ final class CallbackFuture<T> extends CompletableFuture<T> {
      * the reference.
      */
     private volatile AtomicReference<List<CompletionStage<?>>> origins;
+
+    /** Shared, so that polling does not accumulate dependent actions. */
+    private volatile @Nullable CompletableFuture<Void> timedWaitSignal;
+
+    /** Whether this is the private source of one asynchronous stage. */
+    private boolean isolated;
 
     CallbackFuture(CallbackQueue callbacks) {
         this.callbacks = callbacks;
@@ -49,6 +62,79 @@ final class CallbackFuture<T> extends CompletableFuture<T> {
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
         return new CallbackFuture<>(callbacks, origins);
+    }
+
+    @Override
+    public boolean complete(T value) {
+        callbacks.recordCompletion(this);
+        return super.complete(value);
+    }
+
+    @Override
+    public boolean completeExceptionally(Throwable failure) {
+        callbacks.recordCompletion(this);
+        return super.completeExceptionally(failure);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> function) {
+        return thenApplyAsync(function, defaultExecutor());
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> function, Executor executor) {
+        return isolated
+                ? super.thenApplyAsync(function, executor)
+                : createIsolatedCopy().thenApplyAsync(function, executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action) {
+        return thenAcceptAsync(action, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action, Executor executor) {
+        return isolated
+                ? super.thenAcceptAsync(action, executor)
+                : createIsolatedCopy().thenAcceptAsync(action, executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> thenRunAsync(Runnable action) {
+        return thenRunAsync(action, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<Void> thenRunAsync(Runnable action, Executor executor) {
+        return isolated
+                ? super.thenRunAsync(action, executor)
+                : createIsolatedCopy().thenRunAsync(action, executor);
+    }
+
+    @Override
+    public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action) {
+        return whenCompleteAsync(action, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action, Executor executor) {
+        return isolated
+                ? super.whenCompleteAsync(action, executor)
+                : createIsolatedCopy().whenCompleteAsync(action, executor);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> function) {
+        return handleAsync(function, defaultExecutor());
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handleAsync(
+            BiFunction<? super T, Throwable, ? extends U> function, Executor executor) {
+        return isolated
+                ? super.handleAsync(function, executor)
+                : createIsolatedCopy().handleAsync(function, executor);
     }
 
     @Override
@@ -143,6 +229,7 @@ final class CallbackFuture<T> extends CompletableFuture<T> {
             while (true) {
                 try {
                     awaitIfOnCallbackThread();
+                    createSignal().join();
                     return super.join();
                 } catch (InterruptedException interrupt) {
                     interrupted = true;
@@ -158,7 +245,40 @@ final class CallbackFuture<T> extends CompletableFuture<T> {
     @Override
     public T get() throws InterruptedException, ExecutionException {
         awaitIfOnCallbackThread();
+        createSignal().get();
         return super.get();
+    }
+
+    @Override
+    public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
+        if (!isDone()) {
+            CompletableFuture<Void> signal = requireNonNullElseGet(timedWaitSignal, this::createSignal);
+            timedWaitSignal = signal;
+            try {
+                signal.get(timeout, unit);
+            } catch (TimeoutException expired) {
+                if (!isDone()) {
+                    throw expired;
+                }
+            }
+        }
+        return super.get();
+    }
+
+    /** Returns a future that succeeds when this one is done. The dependent action never runs, so it cannot run the others. */
+    private CompletableFuture<Void> createSignal() {
+        var signal = new CompletableFuture<Void>();
+        var unused = super.whenCompleteAsync((value, failure) -> {}, action -> signal.complete(null));
+        return signal;
+    }
+
+    /** Unlike {@link #copy}, does not wrap a failure. */
+    private CallbackFuture<T> createIsolatedCopy() {
+        var copy = new CallbackFuture<T>(callbacks, origins);
+        copy.isolated = true;
+        var unused = handle(
+                (value, failure) -> failure == null ? copy.complete(value) : copy.completeExceptionally(failure));
+        return copy;
     }
 
     /** Returns the stage that {@code composer} creates, which waits for this future and then for the result of {@code function}. */
@@ -189,6 +309,9 @@ final class CallbackFuture<T> extends CompletableFuture<T> {
     private void awaitIfOnCallbackThread() throws InterruptedException {
         if (isDone() || !callbacks.isCallbackThread()) {
             return;
+        }
+        if (!awaitsCallbackThread()) {
+            callbacks.runRemainingStages();
         }
         var completion = new CountDownLatch(1);
         var unused = whenComplete((value, failure) -> completion.countDown());

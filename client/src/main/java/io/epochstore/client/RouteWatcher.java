@@ -281,7 +281,10 @@ final class RouteWatcher implements ClusterView {
                 accessDenial = error;
                 denyingAddresses.add(requireNonNull(address));
             }
-            recordFailure(requireNonNull(address), error);
+            if (!responsive) {
+                failuresSinceUpdate.put(requireNonNull(address), error);
+            }
+            recordWatchFailure(requireNonNull(address), error.getMessage());
             reconnectAfterBackoff();
         }
 
@@ -290,18 +293,12 @@ final class RouteWatcher implements ClusterView {
             scheduleReconnect(backoff.recordFailure(loop));
         }
 
-        private void recordFailure(String failedAddress, ErrorDetail error) {
-            if (!responsive) {
-                failuresSinceUpdate.put(failedAddress, error);
-            }
-            recordWatchFailure(failedAddress, error.getMessage());
-        }
-
         private void recordTimeout(String silentAddress) {
             timeout.recordTimeout();
-            recordFailure(
-                    silentAddress,
-                    Errors.createError(ErrorReason.OUTCOME_UNKNOWN, "no routing update from " + silentAddress));
+            // A silent node may only be slow, and accept the credentials that others refuse.
+            if (table != null) {
+                outage.recordFailure("no routing update from " + silentAddress);
+            }
             // After a partition, TCP's retransmission backoff keeps a connection silent for up to as long again.
             if (!stale && connectedAddresses.remove(silentAddress)) {
                 dispatcher.resetIdleConnection(new Connection(silentAddress, Connection.SHARED_INDEX));

@@ -16,11 +16,14 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -370,6 +373,63 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         assertThat(independent.join()).isEqualTo(7);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"join", "get", "timedGet", "thenAcceptAsync"})
+    void otherThreadRunsNoSynchronousCallback(String method) throws Exception {
+        var threadNames = listCallbackThreads((result, executor) -> switch (method) {
+            case "join" -> result.join();
+            case "get" -> result.get();
+            case "timedGet" -> result.get(1, TimeUnit.MINUTES);
+            default -> result.thenAcceptAsync(value -> {}, executor);
+        });
+
+        assertThat(threadNames).containsOnly("epochstore-client-callback");
+    }
+
+    @Test
+    void composedAsynchronousStageRunsNoSynchronousCallback() throws Exception {
+        var threadNames = listCallbackThreads(
+                (result, executor) -> result.thenComposeAsync(CompletableFuture::completedFuture, executor)
+                        .isDone());
+
+        KnownBug.expectFailure(
+                "bug-other-thread-runs-callback",
+                () -> assertThat(threadNames).containsOnly("epochstore-client-callback"));
+    }
+
+    @Test
+    void callbackMayJoinAnotherStageOfItsFuture() throws Exception {
+        var opening = client.openWriter(SEGMENT_ID);
+        var segmentId = opening.thenApply(SegmentWriter::getSegmentId);
+        var joinedSegmentId = opening.thenApply(writer -> segmentId.join());
+        acceptOpen(nodeA, 0);
+        assertThat(joinedSegmentId.join()).isEqualTo(SEGMENT_ID);
+
+        var result = opening.join().append(PAYLOAD);
+        var offset = result.thenApply(AppendResult::offset);
+        var joinedOffset = result.thenApply(value -> offset.join());
+        nodeA.takeAppend().acknowledge(7);
+        assertThat(joinedOffset.join()).isEqualTo(7);
+    }
+
+    @Test
+    void uploadWindowCountsTheAppendsOfOtherUploads() throws Exception {
+        for (int index = 0; index < 50; index++) {
+            SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+            var unused = startBlockingCall(writer::awaitUploadWindow);
+            submitAppends(writer, 16);
+        }
+        SegmentWriter lastWriter = openWriter(nodeA, SEGMENT_ID);
+        submitAppends(lastWriter, 15);
+
+        var opening = startBlockingCall(lastWriter::awaitUploadWindow);
+
+        KnownBug.expectFailure(
+                "bug-concurrent-uploads-time-out",
+                () -> assertThatThrownBy(() -> opening.get(10, TimeUnit.SECONDS))
+                        .isInstanceOf(TimeoutException.class));
+    }
+
     @Test
     void callbackThatJoinsAllOfFails() throws Exception {
         SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
@@ -529,6 +589,33 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         nodeA.takeAppend().acknowledge(0);
         started.join();
         return callback;
+    }
+
+    /** Returns the threads of two callbacks of an append. The callback thread waits until {@code use} and its stage have ended. */
+    private List<String> listCallbackThreads(FutureUse use) throws Exception {
+        var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
+        ExecutorService executor = Executors.newSingleThreadExecutor();
+        try {
+            Function<AppendResult, String> callback = value -> {
+                if (client.getAppendPipeline().getLoop().getCallbacks().isCallbackThread()) {
+                    CompletableFuture.runAsync(() -> {}, executor).join();
+                }
+                return Thread.currentThread().getName();
+            };
+            var older = result.thenApply(callback);
+            var newer = result.thenApply(callback);
+            var call = executor.submit(() -> use.apply(result, executor));
+            waitUntil(() -> result.getNumberOfDependents() == 3);
+            nodeA.takeAppend().acknowledge(0);
+            call.get();
+            return List.of(older.join(), newer.join());
+        } finally {
+            executor.shutdown();
+        }
+    }
+
+    private interface FutureUse {
+        Object apply(CompletableFuture<AppendResult> result, Executor executor) throws Exception;
     }
 
     private static void runWithLock(Lock lock, Runnable action) {

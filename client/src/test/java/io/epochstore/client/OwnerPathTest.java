@@ -164,6 +164,22 @@ class OwnerPathTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void connectWaitsForSilentBootstrapNodeAlthoughAnotherDeniesAccess() throws Exception {
+        try (var proxy = new SilencingProxy(nodeA)) {
+            proxy.setNewConnectionsSilent(true);
+            nodeC.callStatus = Status.UNAUTHENTICATED;
+            Duration connectTimeout = Duration.ofSeconds(4);
+            var config =
+                    new ClientConfig(List.of(nodeC.getAddress(), proxy.getAddress())).setConnectTimeout(connectTimeout);
+            long startNanos = System.nanoTime();
+
+            assertThatThrownBy(() -> reconnectClient(config)).isInstanceOf(RequestRefusedException.class);
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(connectTimeout);
+        }
+    }
+
+    @Test
     void replacesStalledConnectionWithoutReport() throws Exception {
         try (var proxy = new SilencingProxy(nodeC)) {
             SegmentWriter writer = openWriterAt(proxy.getAddress());
