@@ -56,6 +56,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Another thread runs an append's callback | [Partly open](bug-other-thread-runs-callback.md) | Fixed for `join`, `get` and the simple asynchronous stages |
 | `connect` is denied during a slow handshake | [Fixed](bug-slow-handshake-denies-connect.md) | Silence no longer counts as a failure |
 | Concurrent uploads time out | [Open](bug-concurrent-uploads-time-out.md) | Reproduced in a test; no fix tried |
+| Dropped large packets stall appends | [Open](bug-dropped-large-packets-stall-appends.md) | Reproduced in a test; no fix tried |
 | A move fails a delayed create | [Fixed](bug-move-fails-create.md) | A handoff transfers the deletions, and the client still receives the previous owner's reply |
 | `flush` and `close` deadlock under a callback's lock | [Fixed](bug-flush-waits-for-callbacks.md) | They detect the deadlock, and then wait only for durability. A callback's [`join` of `allOf`](bug-composed-join-deadlocks.md) stays open |
 | Unavailable container blocks a client's other large appends | [Fixed](bug-oversized-append-blocks-others.md) | Another container's append is sent while its caller is blocked |

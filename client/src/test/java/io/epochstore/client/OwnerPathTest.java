@@ -3,12 +3,14 @@ package io.epochstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ReportUnusableNodeRequest.Cause;
 import io.epochstore.protocol.v1.RoutingUpdate;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +50,21 @@ class OwnerPathTest extends ScriptedClusterFixture {
             assertThat(nodeC.subscribes.take().request().getStarts(0).getOffset())
                     .isEqualTo(7);
             assertThat(subscription.getCompletion()).isNotDone();
+        }
+    }
+
+    @Test
+    void forwardsCallsIfThePathToTheOwnerDropsLargePackets() throws Exception {
+        try (var proxy = new SilencingProxy(nodeC)) {
+            SegmentWriter writer = openWriterAt(proxy.getAddress());
+            proxy.setMaxReadBytes(1400);
+
+            assertThat(writer.append(new byte[100_000])).isNotDone();
+
+            boolean forwarded = nodeA.appends.poll(10, TimeUnit.SECONDS) != null;
+            KnownBug.expectFailure(
+                    "bug-dropped-large-packets-stall-appends",
+                    () -> assertThat(forwarded).isTrue());
         }
     }
 

@@ -18,6 +18,7 @@ final class SilencingProxy implements AutoCloseable {
     private final Set<Socket> openSockets = ConcurrentHashMap.newKeySet();
     private final Set<Socket> silentSockets = ConcurrentHashMap.newKeySet();
     private volatile boolean newConnectionsSilent;
+    private volatile int maxReadBytes = Integer.MAX_VALUE;
 
     SilencingProxy(ScriptedNode node) throws IOException {
         int nodePort = HostAndPort.fromString(node.getAddress()).getPort();
@@ -44,6 +45,11 @@ final class SilencingProxy implements AutoCloseable {
         newConnectionsSilent = silent;
     }
 
+    /** Silences each connection once more than {@code bytes} arrive on it at once, as a path that drops large packets does. */
+    void setMaxReadBytes(int bytes) {
+        maxReadBytes = bytes;
+    }
+
     @Override
     public void close() throws IOException {
         listener.close();
@@ -63,6 +69,9 @@ final class SilencingProxy implements AutoCloseable {
                 byte[] buffer = new byte[64 << 10];
                 int length;
                 while ((length = source.getInputStream().read(buffer)) > 0) {
+                    if (length > maxReadBytes) {
+                        silentSockets.add(source);
+                    }
                     if (!silentSockets.contains(source)) {
                         target.getOutputStream().write(buffer, 0, length);
                     }
