@@ -17,3 +17,6 @@ A later search of 4,750 seeds had two failures, and neither the event limit nor 
 |---|---|
 | "Its GETs fail while its bucket answers others" | [Fixed](bug-prefix-outage-taken-for-damage.md) |
 | A takeover takes 3.1 s | Open. A small budget runs three takeovers without hints one after another, each with about 240 requests on 12 connections. With those settings forced, 10 of 200 seeds failed, and the median was 2.70 s. A takeover now frees its admission before its claim, which gives 6 of 200 and 2.64 s (`LifecycleTest.pendingClaimHoldsNoTakeoverAdmission`). Most other requests detect lost slots or records, so they stay. In a trial, not promoting the collector's slot reads removed the slowest runs, but only 2 of the 10 failures |
+
+In one more seed, a container stayed `DAMAGED`, and rightly. The injector had removed a whole epoch, and the delayed PUT of a contender that had lost the claim then created
+the record. Since the change in the first table, the simulated operator no longer replaced that record. It does so again, and still keeps a seal in slot 1. No invariant changed.

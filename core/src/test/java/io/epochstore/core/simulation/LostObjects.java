@@ -101,7 +101,14 @@ final class LostObjects {
     /** Returns the keys of the copied journal records. */
     private Set<JournalKey> copyBlockingObjects(InMemoryObjectStore target) {
         // A delayed PUT can re-create a lost epoch record, whose journal slot 1 is then sealed. That seal must stay.
-        tailsByContainer.values().forEach(tail -> tail.objects().forEach(target.getObjects()::putIfAbsent));
+        // If the PUT was a losing contender's, its record contradicts the evidence, and must be replaced.
+        for (LostTail tail : tailsByContainer.values()) {
+            tail.objects().forEach((key, content) -> {
+                if (key.contains("/epoch/") || !target.getObjects().containsKey(key)) {
+                    target.getObjects().put(key, content);
+                }
+            });
+        }
         Set<JournalKey> copiedKeys = new HashSet<>();
         records.forEach((key, content) -> {
             if (isProvenByNextSlot(key) && !openStore(target, key).isSuperseded(key.epoch())) {
