@@ -62,7 +62,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Unavailable container blocks a client's other large appends | [Fixed](bug-oversized-append-blocks-others.md) | Another container's append is sent while its caller is blocked |
 | No takeover while ZooKeeper is down | [Open](bug-no-takeover-without-zookeeper.md) | Reproduced in a test. It needs a second way to assign containers, which was not built |
 | Paused owner delays a takeover by 30 s on MinIO | [Open](bug-minio-lock-delays-takeover.md) | [Two locks no longer add up](bug-minio-locks-add-up.md); one still delays it |
-| Healthy nodes fail over under congestion | [Fixed](bug-congestion-causes-failover.md) | In the simulation. A node that answers on no path for 2 s still fails over, as a paused one must |
+| Healthy nodes fail over under congestion | [Open](bug-congestion-causes-failover.md) | A fix delayed the failover after a partition, and was undone |
 | Slow inbound link, and other late detections | [Open](bug-slow-inbound-link.md) | The slow link is reproduced in a test; no fix tried |
 | Move of a hot container stalls appends for 7 s | No bug | A missed latency target, within the bound of 30 s. Not traced |
 | One append of 51 s on an overloaded machine | Open | Not tried |

@@ -18,8 +18,7 @@ import java.util.concurrent.Executor;
  * Derives the health of peers from their heartbeats. Confined to its executor.
  *
  * <p>A failed stream may be the observer's own fault, so a peer has failed only if a second source agrees: another monitor has
- * lost it too, or it does not answer through ZooKeeper. A peer that does answer there is alive, but if another monitor has
- * lost it too, only for as long as congestion may explain that.
+ * lost it too, or it does not answer through ZooKeeper. A peer that does answer there is alive.
  *
  * <p>Silence is counted in ticks of this process and not in elapsed time, so an observer that resumes from a pause
  * suspects nobody.
@@ -56,15 +55,15 @@ public final class FailureDetector {
             return PeerHealth.Missing.UNKNOWN;
         }
         PeerHealth health = stream.getHealth();
-        if (!health.isFailed() || stream.isReplaced()) {
+        if (!health.isFailed() || stream.isReplaced() || isLostByAnotherMonitor(incarnation)) {
             return health;
         }
         Optional<RelayMonitor> relayed = Optional.ofNullable(relays.get(incarnation));
-        Optional<PeerHealth> answer = relayed.flatMap(RelayMonitor::getAnswer).map(PeerHealth.Alive::new);
-        if (isLostByAnotherMonitor(incarnation)) {
-            return answer.filter(_ -> stream.mayBeCongested()).orElse(health);
-        }
-        return relayed.filter(RelayMonitor::isSilent).isPresent() ? health : answer.orElse(PeerHealth.Missing.UNKNOWN);
+        return relayed.filter(RelayMonitor::isSilent).isPresent()
+                ? health
+                : relayed.flatMap(RelayMonitor::getAnswer)
+                        .<PeerHealth>map(PeerHealth.Alive::new)
+                        .orElse(PeerHealth.Missing.UNKNOWN);
     }
 
     /** Returns the peers whose stream is refused or overdue, in ascending order. */

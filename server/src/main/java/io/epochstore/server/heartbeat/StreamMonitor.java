@@ -16,12 +16,6 @@ final class StreamMonitor {
     /** Extra time for the first heartbeat, which includes connection setup and class loading. */
     private static final int STARTUP_TICKS = 15;
 
-    /** Leaves the rest of the silence timeout for a new stream, and for the polls through ZooKeeper. */
-    private static final int LOSS_TICKS = SILENCE_TICKS / 2 + 1;
-
-    /** A longer silence is taken for a partition, which may separate the peer from its clients too. */
-    private static final int MAX_CONGESTION_TICKS = 3 * SILENCE_TICKS;
-
     /** A process that is exiting may reset one more connection before its port refuses them. */
     private static final int IMMEDIATE_RECONNECT_COUNT = 2;
 
@@ -70,12 +64,7 @@ final class StreamMonitor {
 
     /** Returns whether a connection was refused, or over half of the silence timeout has elapsed. */
     boolean isLost() {
-        return refused || silentTicks >= LOSS_TICKS;
-    }
-
-    /** Returns whether a stall of an established stream can explain the silence. */
-    boolean mayBeCongested() {
-        return !refused && latestHealth.isAlive() && silentTicks < MAX_CONGESTION_TICKS;
+        return refused || 2 * silentTicks > SILENCE_TICKS;
     }
 
     boolean hasRecentHeartbeat() {
@@ -96,7 +85,7 @@ final class StreamMonitor {
         silentTicks++;
         // After a partition, a new connection recovers sooner than TCP retransmission does. Under congestion the
         // existing one does, so it stays open.
-        boolean timedOut = silentTicks % SILENCE_TICKS == LOSS_TICKS;
+        boolean timedOut = silentTicks > 0 && silentTicks % SILENCE_TICKS == 0;
         if (timedOut || (streams.isEmpty() && (getHealth().isAlive() || silentTicks % RECONNECT_INTERVAL_TICKS == 0))) {
             openStream();
         }

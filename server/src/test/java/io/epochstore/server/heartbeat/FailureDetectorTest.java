@@ -230,28 +230,13 @@ class FailureDetectorTest {
         monitorPeers(peerCount);
         peersAnswerRelay = true;
 
-        for (int tick = 0; tick < 3 * FailureDetector.SILENCE_TICKS; tick++) {
-            reportPeerLost();
-            assertThat(detector.getHealth(PEER).isFailed()).isFalse();
-            detector.onTick();
-        }
-
-        assertThat(detector.getHealth(PEER).isFailed()).isEqualTo(expectedFailed);
-        assertThat(detector.suspectsSelf()).isEqualTo(!expectedFailed);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void silenceThatAnotherMonitorConfirmsFailsPeerWithoutRelayedAnswer(boolean hasZooKeeper) {
-        monitorPeers(2);
-        zooKeeperReachable = hasZooKeeper;
-
         for (int tick = 0; tick < FailureDetector.SILENCE_TICKS; tick++) {
             reportPeerLost();
             detector.onTick();
         }
 
-        assertThat(detector.getHealth(PEER)).isEqualTo(PeerHealth.Missing.SILENT);
+        assertThat(detector.getHealth(PEER).isFailed()).isEqualTo(expectedFailed);
+        assertThat(detector.suspectsSelf()).isEqualTo(!expectedFailed);
     }
 
     private void assertNoPeerFails(int peerCount) {
