@@ -1,9 +1,10 @@
-# Slow catch-ups keep their permits (open)
+# Slow catch-ups kept their permits
 
 - **Found by** a model, during the fixes of subscriptions.
-- **Symptom.** Of one tenant's 600 subscriptions that each raise their limit once a second, 152 receive nothing in 60 simulated seconds.
-- **Cause.** A node has 512 permits, of which one tenant gets 448. A catch-up yields its permit only after 16 MiB, after 2 s without a delivery,
-  or if its limit is at the end of a loaded buffer.
-- **Tried.** No fix was built. Yielding after a fixed time discards the loaded buffer, so each turn would cost a GET for a few small windows.
-  A fix should also limit a catch-up's reads to its window.
-- **Test.** `TailTest.slowCatchUpsDoNotExcludeLaterOnes`, an expected failure.
+- **Symptom.** Of one tenant's 600 subscriptions that each raised their limit once a second, 152 received nothing in 60 simulated seconds.
+- **Cause.** A node has 512 permits, of which one tenant gets 448. A catch-up yielded its permit only after 16 MiB, after 2 s without a delivery,
+  or if its limit was at the end of a loaded buffer. It kept that buffer's share of the read budget in the same way.
+- **Fix.** While any reader waits for a permit or for memory, a catch-up that stops at its limit yields 10 s after it first did so. That discards its buffer, so
+  the next one reads only what this one delivered, and at least 64 KiB. Each catch-up that delivers all of that doubles it, or removes the bound if nobody waits.
+- **Cost.** Under contention, a slow subscription needs a GET for each turn. A later one waits about 10 s for each 448 before it, or each 50 with buffers of 4 MiB.
+- **Test.** `TailTest.slowCatchUpsDoNotExcludeLaterOnes`.

@@ -76,7 +76,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | TLS handshakes are not limited | No bug | Documented. A rate limit is a missing feature |
 | Transfers on a saturated link evict each other | [Partly open](bug-slow-transfers-evict-each-other.md) | Fixed for reads, and for appends on the frame transport |
 | One principal can delay all others | [Open](bug-principal-delays-others.md) | Reproduced in a test; no fix tried, except for [replays](bug-slow-replay-blocks-other-clients.md) |
-| Slow catch-ups exclude later ones | [Open](bug-slow-catch-ups-keep-permits.md) | Reproduced in a test; no fix tried |
+| Slow catch-ups exclude later ones | [Fixed](bug-slow-catch-ups-keep-permits.md) | They take turns |
 | One replay starves another | [Fixed](bug-replay-starves-other-replays.md) | Waiting replays get a reservation in rotation, and paused live subscriptions a third buffer |
 | Existing znodes keep their open ACLs | [Fixed](bug-existing-znodes-stay-open.md) | |
 | **Leaks and other promises** | | |

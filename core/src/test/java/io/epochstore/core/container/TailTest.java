@@ -262,16 +262,18 @@ class TailTest {
                 });
     }
 
-    @Test
-    void slowCatchUpsDoNotExcludeLaterOnes() {
+    /** The catch-ups of a short segment exhaust the permits, and those of a long one the read budget. */
+    @ParameterizedTest
+    @CsvSource({"600, 1000", "100, 4194304"})
+    void slowCatchUpsDoNotExcludeLaterOnes(int subscriptionCount, int length) {
         runScenario(
                 ContainerConfig.DEFAULT,
                 /* seedCount= */ 1,
                 cluster -> {
-                    int subscriptionCount = 600;
                     Container container = cluster.openContainer("a");
                     Writer writer = cluster.createSegment(container, "truck");
-                    cluster.append(container, writer.newAppend(1, "x".repeat(1000)));
+                    String content = "0123456".repeat(length).substring(0, length);
+                    cluster.append(container, writer.newAppend(1, content));
                     var listener = new RecordingListener();
                     TailSession<Long> session = container.openTailSession(listener);
                     for (long id = 0; id < subscriptionCount; id++) {
@@ -284,11 +286,12 @@ class TailTest {
                         listener.textById.forEach((id, text) -> session.setLimit(id, text.length() + 1));
                     }
 
-                    int servedCount = listener.textById.size();
-                    assertThat(servedCount).isPositive();
-                    KnownBug.expectFailure(
-                            "bug-slow-catch-ups-keep-permits",
-                            () -> assertThat(servedCount).isEqualTo(subscriptionCount));
+                    assertThat(listener.textById).hasSize(subscriptionCount);
+                    session.setLimit(0L, length);
+                    cluster.sleepMillis(30_000);
+                    assertThat(content.equals(listener.textById.get(0L)))
+                            .as("all bytes in order")
+                            .isTrue();
                 });
     }
 

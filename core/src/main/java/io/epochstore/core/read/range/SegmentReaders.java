@@ -32,6 +32,11 @@ public final class SegmentReaders {
         return resources.catchUpPermits;
     }
 
+    /** Returns whether any reader of the node waits for a catch-up permit or for memory. */
+    public boolean hasWaitingReaders() {
+        return resources.catchUpPermits.hasWaiters() || resources.budget.hasWaiters();
+    }
+
     /** Releases the cached pages of the epoch. */
     public void close() {
         cachedStore.close();

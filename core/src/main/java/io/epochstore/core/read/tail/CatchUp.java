@@ -19,6 +19,7 @@ import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,11 @@ final class CatchUp {
 
     /** After delivering this much, a catch-up yields its permit to a waiting subscription. */
     private static final long QUANTUM_BYTES = 16 << 20;
+
+    /** This long after it first reached its limit, a catch-up yields its permit and its buffers to waiting readers. */
+    private static final Duration QUANTUM_DURATION = Duration.ofSeconds(10);
+
+    private static final long MIN_READ_BYTES = 64 << 10;
 
     /** A subscription that is at most this far behind competes with live ones for its listener, instead of with replays. */
     private static final long NEAR_TAIL_BYTES = 256 << 10;
@@ -58,6 +64,8 @@ final class CatchUp {
 
     private @Nullable SegmentInfo target;
     private @Nullable SegmentReader reader;
+    private long readEndOffset = Long.MAX_VALUE;
+    private OptionalLong firstLimitNanos = OptionalLong.empty();
     private boolean stepRunning;
     private boolean pauseExpired;
     private boolean closed;
@@ -124,6 +132,11 @@ final class CatchUp {
             } else if (!dispatcher.tryMakeLive(subscription, includedCommitCount)) {
                 scheduler.addSubscription(subscription);
             }
+        } else if (subscription.nextOffset == readEndOffset) {
+            subscription.maxCatchUpBytes =
+                    services.readers().hasWaitingReaders() ? 2 * subscription.maxCatchUpBytes : Long.MAX_VALUE;
+            close();
+            scheduler.addSubscription(subscription);
         } else if (refused || getAcceptedBytes() == 0) {
             subscription.pause();
             // A limit within a loaded buffer would otherwise cost a GET for each window.
@@ -134,6 +147,12 @@ final class CatchUp {
                             && !subscription.isBelowLimit()
                             && scheduler.hasWaiters(subscription.subscriber))) {
                 close();
+            } else if (!subscription.isBelowLimit()
+                    && recordLimitReached()
+                    && services.readers().hasWaitingReaders()) {
+                // The next catch-up would otherwise read, and discard, whole buffers again.
+                subscription.maxCatchUpBytes = Math.max(MIN_READ_BYTES, subscription.nextOffset - startOffset);
+                close();
             } else {
                 pauseTimer.startIfIdle(PAUSE_TIMEOUT);
             }
@@ -143,6 +162,13 @@ final class CatchUp {
         } else {
             readNext(segment.length());
         }
+    }
+
+    /** Returns whether {@link #QUANTUM_DURATION} has passed since the first call. */
+    private boolean recordLimitReached() {
+        long nowNanos = services.context().environment().clock().nanoTime();
+        firstLimitNanos = OptionalLong.of(firstLimitNanos.orElse(nowNanos));
+        return nowNanos - firstLimitNanos.getAsLong() >= QUANTUM_DURATION.toNanos();
     }
 
     private long getAcceptedBytes() {
@@ -160,8 +186,9 @@ final class CatchUp {
 
     private void readNext(long endOffset) {
         if (reader == null) {
+            readEndOffset = startOffset + Math.min(endOffset - startOffset, subscription.maxCatchUpBytes);
             reader = services.readers()
-                    .openReader(subscription.subscriber.tenant, subscription.segmentId, startOffset, endOffset);
+                    .openReader(subscription.subscriber.tenant, subscription.segmentId, startOffset, readEndOffset);
         }
         SegmentReader current = reader;
         trackStep(current.loadNext(), _ -> advance(!deliverLoaded(current)));

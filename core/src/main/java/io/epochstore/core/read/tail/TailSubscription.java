@@ -27,6 +27,9 @@ final class TailSubscription<K> {
     State state = State.CATCHING_UP;
     boolean wasLive;
 
+    /** How much the next catch-up reads at most. */
+    long maxCatchUpBytes = Long.MAX_VALUE;
+
     /** The listener has room for the bytes below this offset, even if it is not ready. */
     long reservedEndOffset;
 
