@@ -130,6 +130,7 @@ final class ContainerLifecycle {
         var account = new MemoryAccount(
                 node.appendMemory().getBudget(),
                 () -> owner == null || node.appendMemory().getServedContainerCount() > 1,
+                this::isCheckpointStalled,
                 node.environment().clock());
         instance = new InstanceResources(account, new LoadCounters(), this::submitCommand, () -> retentionPaused);
         transition = new EpochTransition(node, containerId, loadBytesPerSecond);
@@ -221,6 +222,11 @@ final class ContainerLifecycle {
     /** Applies to every retention pass that starts after this call, in any epoch. */
     void setRetentionPaused(boolean paused) {
         retentionPaused = paused;
+    }
+
+    private boolean isCheckpointStalled() {
+        EpochOwner current = owner;
+        return current != null && current.isCheckpointStalled();
     }
 
     private void dispatchCommand(Command<?> command) {
@@ -480,6 +486,7 @@ final class ContainerLifecycle {
                 : node.config().gc().interval();
         placementCheck = executor.schedule(interval, () -> {
             schedulePlacementCheck(current);
+            current.updateJournalReachability(node.buckets());
             if (current.getPlacement().isOutdated(node.buckets())) {
                 renewEpoch(current);
             }

@@ -7,6 +7,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.TableKey;
@@ -67,6 +68,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final SuspectIntervalRecorder suspectIntervals;
     private final BackgroundWork background;
     private final CompletableFuture<Void> journalFull = new CompletableFuture<>();
+    private volatile boolean isJournalUnreachable;
 
     EpochOwner(
             NodeResources node,
@@ -290,6 +292,17 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                                     nameVersions.listMinimumVersions());
                         },
                         context.executor());
+    }
+
+    boolean isCheckpointStalled() {
+        return isJournalUnreachable || checkpointer.isStalled();
+    }
+
+    /** With separate log buckets, commits continue without the journal, and can fill the budget before any checkpoint is late. */
+    void updateJournalReachability(BucketDirectory buckets) {
+        EpochPlacement placement = getPlacement();
+        isJournalUnreachable = !placement.logBuckets().contains(placement.journalBucket())
+                && !buckets.isReachable(placement.journalBucket());
     }
 
     EpochPlacement getPlacement() {

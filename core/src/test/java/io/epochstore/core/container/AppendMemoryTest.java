@@ -51,7 +51,8 @@ class AppendMemoryTest {
     @Test
     void overlappingSmallRequestsDoNotStarveABatchThatNeedsTheWholeBudget() {
         new Simulation(0).run(environment -> {
-            var account = new MemoryAccount(MemoryBudget.createStandalone(1000), () -> false, environment.clock());
+            var account = new MemoryAccount(
+                    MemoryBudget.createStandalone(1000), () -> false, () -> false, environment.clock());
             long heldBytes = 0;
             int refusalCount = 0;
             for (; refusalCount < 1000; refusalCount++) {
@@ -73,7 +74,8 @@ class AppendMemoryTest {
     @CsvSource({"false, 1250", "true, 750"})
     void onlyOneRequestExceedsTheLimitWhateverItsSize(boolean sharesNode, long limitBytes) {
         new Simulation(0).run(environment -> {
-            var account = new MemoryAccount(MemoryBudget.createStandalone(1000), () -> sharesNode, environment.clock());
+            var account = new MemoryAccount(
+                    MemoryBudget.createStandalone(1000), () -> sharesNode, () -> false, environment.clock());
             assertThat(account.tryCharge(limitBytes - 1)).isTrue();
             assertThat(account.tryCharge(2000)).isFalse();
             assertThat(account.tryCharge(1)).isTrue();

@@ -7,12 +7,16 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.core.write.commit.CommitPolicy;
 import io.epochstore.core.write.commit.CommitSettings;
+import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.BucketLayout;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +94,71 @@ class BackpressureTest {
             cluster.assertFailure(ErrorCode.SEQUENCE_GAP, cluster.startAppend(stalled, writer.newAppend(9, PAYLOAD)));
             assertThat(cluster.append(stalled, writer.newAppend(8, PAYLOAD))).isEqualTo(70_000);
         });
+    }
+
+    @Test
+    void containersThatCommitButCannotCheckpointLeaveMemoryForOthers() {
+        runScenario(
+                ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(2_000_000)), 1, cluster -> {
+                    var healthyAppend = appendBesideStalledCheckpoints(cluster, /* intervalMillis= */ 1000);
+                    assertThat(healthyAppend).isCompletedWithValue(0L);
+                });
+    }
+
+    @Test
+    void containersThatFillTheBudgetBeforeTheyCountAsStalledLeaveMemoryForOthers() {
+        runScenario(
+                ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(2_000_000)), 1, cluster -> {
+                    var healthyAppend = appendBesideStalledCheckpoints(cluster, /* intervalMillis= */ 10);
+                    KnownBug.expectFailure(
+                            "bug-stalled-checkpoints-fill-append-budget",
+                            () -> assertThat(healthyAppend).isCompletedWithValue(0L));
+                });
+    }
+
+    @Test
+    void containerIsStalledAsSoonAsItsJournalBucketIsUnreachable() {
+        runScenario(
+                ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(2_000_000)), 1, cluster -> {
+                    SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+                    cluster.await(cluster.createContainer("a", 0).open(TakeoverHint.NONE));
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    cluster.await(container.checkpointNow());
+                    buckets.loseBucket(0);
+                    cluster.injectFault(
+                            request -> BucketLayout.of(1).locate(request.key()) == 0, TestCluster.TRANSIENT_FAILURE);
+                    cluster.sleepMillis(60_000);
+
+                    List<CompletableFuture<Long>> results = startAppends(cluster, container, writer, 50);
+
+                    assertThat(cluster.await(results.getFirst())).isZero();
+                    cluster.assertFailure(ErrorCode.OVERLOADED, results.getLast());
+                });
+    }
+
+    /** Sends more than the budget to three containers whose packs are held, and then one append to a fourth. */
+    private static CompletableFuture<Long> appendBesideStalledCheckpoints(TestCluster cluster, long intervalMillis) {
+        List<Container> containers = IntStream.range(0, 4)
+                .mapToObj(containerId -> cluster.createContainer("a", containerId))
+                .toList();
+        containers.forEach(container -> cluster.await(container.open(TakeoverHint.NONE)));
+        List<Writer> writers = containers.stream()
+                .map(container -> cluster.createSegment(container, "truck"))
+                .toList();
+        cluster.injectFault(
+                request -> request.key().matches("c[012]/E1/(pack|segment)/.*"), TestCluster.TRANSIENT_FAILURE);
+        for (long sequence = 1; sequence <= 100; sequence++) {
+            for (int index = 0; index < 3; index++) {
+                var _ = cluster.startAppend(
+                        containers.get(index), writers.get(index).newAppend(sequence, PAYLOAD));
+            }
+            cluster.sleepMillis(intervalMillis);
+        }
+        cluster.sleepMillis(30_000);
+        var append = cluster.startAppend(containers.getLast(), writers.getLast().newAppend(1, PAYLOAD.repeat(10)));
+        cluster.sleepMillis(5000);
+        return append;
     }
 
     @Test

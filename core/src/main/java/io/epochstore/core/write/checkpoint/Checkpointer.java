@@ -6,6 +6,7 @@ import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OneShotTimer;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.LiveChunk;
+import io.epochstore.core.state.segment.MemoryAccount;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Futures;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
@@ -43,6 +45,10 @@ public final class Checkpointer implements AutoCloseable {
     private long unstartedBytes;
     private final AtomicLong bufferedBytes = new AtomicLong();
     private int unpublishedCount;
+
+    /** When the unpublished checkpoints started, or one of them last freed memory. */
+    private volatile OptionalLong progressNanos = OptionalLong.empty();
+
     private boolean staggered;
     private boolean closed;
 
@@ -109,6 +115,19 @@ public final class Checkpointer implements AutoCloseable {
         return unpublishedCount == settings.maxConcurrency();
     }
 
+    /** Returns whether a checkpoint is running, and none has freed memory for {@link MemoryAccount#STALL_NANOS}. Thread-safe. */
+    public boolean isStalled() {
+        OptionalLong sinceNanos = progressNanos;
+        return sinceNanos.isPresent()
+                && context.environment().clock().nanoTime() - sinceNanos.getAsLong() > MemoryAccount.STALL_NANOS;
+    }
+
+    private void recordProgress() {
+        progressNanos = unpublishedCount == 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(context.environment().clock().nanoTime());
+    }
+
     /** Checkpoints the whole live log without waiting for a threshold. */
     public void requestCheckpoint() {
         requestedCount = addedCount;
@@ -143,11 +162,14 @@ public final class Checkpointer implements AutoCloseable {
         while (unpublishedCount < settings.maxConcurrency() && isDue()) {
             timer.cancel();
             List<LiveChunk> log = takePrefix();
-            unpublishedCount++;
+            if (++unpublishedCount == 1) {
+                recordProgress();
+            }
             uploads.addLast(context.getScheduler()
                     .fork("checkpoint", () -> RequestClass.CHECKPOINT.call(() -> uploader.uploadCheckpoint(log))));
             context.executeAfter(uploads.getLast(), _ -> {
                 state.releaseContents(log);
+                recordProgress();
                 publishUploaded();
             });
         }
@@ -194,6 +216,7 @@ public final class Checkpointer implements AutoCloseable {
             UploadedCheckpoint checkpoint = Futures.getCompleted(uploads.removeFirst());
             context.executeAfter(publisher.submitCheckpoint(checkpoint), _ -> {
                 unpublishedCount--;
+                recordProgress();
                 publishedCount += checkpoint.log().size();
                 completeWaiters();
                 startDueCheckpoints();
