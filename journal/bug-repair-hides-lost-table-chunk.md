@@ -20,6 +20,7 @@
   A gap between these ranges, or an end below a checkpoint that the journal or the log proves, shows a lost chunk. The repair then reports all segments. The checker is unchanged.
   With 2 to 5 corrupt records, its failures fell from 39 to 9 of 800 histories with a lost chunk. Without one, the same 4 of 400 have needless seals as before.
 - **Still open.** A chunk without the counters has no range: a later output of a merge, or an earlier chunk of a checkpoint that needs several. Each would have to name its siblings.
+- **Needless seals.** `losesOnlyWhatSeveralCorruptObjectsHeld` fails for seed 24 with three buckets and three log buckets, with and without this fix: four corrupt records make absent merge inputs count as lost.
 - **Also seen once**, and not traced: a segment that the repair restored and reported as uncertain referenced a pack that was absent afterwards.
 - **Tests.** In `LostMetadataRepairTest`: `lossOfATableChunkWithSeveralRecordsUndoesNoRetentionChangeWithoutAReport`, `lossOfAnEarlierCheckpointWithItsRecordsIsReported`,
   and the expected failure `lossOfOneOutputOfAMergeWithSeveralRecordsIsReported`. The mutant `repair-ignores-checkpoint-gap`.
