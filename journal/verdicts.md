@@ -59,7 +59,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Dropped large packets stall appends | [Open](bug-dropped-large-packets-stall-appends.md) | Reproduced in a test; no fix tried |
 | A move fails a delayed create | [Fixed](bug-move-fails-create.md) | A handoff transfers the deletions, and the client still receives the previous owner's reply |
 | `flush` and `close` deadlock under a callback's lock | [Fixed](bug-flush-waits-for-callbacks.md) | They detect the deadlock, and then wait only for durability. A callback's [`join` of `allOf`](bug-composed-join-deadlocks.md) stays open |
-| Unavailable container blocks a client's other large appends | [Fixed](bug-oversized-append-blocks-others.md) | Another container's append is sent while its caller is blocked |
+| Unavailable container blocks a client's other large appends | [Open](bug-oversized-append-blocks-others.md) | A fix broke the memory bound, and was undone |
 | No takeover while ZooKeeper is down | [Open](bug-no-takeover-without-zookeeper.md) | Reproduced in a test. It needs a second way to assign containers, which was not built |
 | Paused owner delays a takeover by 30 s on MinIO | [Open](bug-minio-lock-delays-takeover.md) | [Two locks no longer add up](bug-minio-locks-add-up.md); one still delays it |
 | Healthy nodes fail over under congestion | [Open](bug-congestion-causes-failover.md) | A fix delayed the failover after a partition, and was undone |

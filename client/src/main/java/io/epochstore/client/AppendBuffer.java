@@ -1,7 +1,5 @@
 package io.epochstore.client;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -22,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  *       the first waiter's.
  *   <li>One append at a time, whose own size is the obstacle, is accepted in addition to the capacity. Freeing memory for it
  *       would stop all other writers, and its caller holds the payload anyway.
- *   <li>Each other container may send one such append too, if its caller stays blocked until it is accounted for or resolved.
- *       That needs no more memory than a wait before sending it, and does not depend on the first one's container.
  * </ul>
  */
 final class AppendBuffer {
@@ -35,9 +31,10 @@ final class AppendBuffer {
     private final Set<ContainerShare> containersWithWaiters = new LinkedHashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
 
-    /** The appends that are not counted in {@code usedBytes} or in any share. The callers of all but the first are blocked. */
-    private final Queue<Waiter> oversizedAppends = new ArrayDeque<>();
+    /** The writer whose append of {@code oversizedBytes} is not counted in {@code usedBytes} or in any share. */
+    private @Nullable Account oversizedHolder;
 
+    private int oversizedBytes;
     private long usedBytes;
     private boolean closed;
 
@@ -52,40 +49,38 @@ final class AppendBuffer {
     /** Reserves memory if it is available and the buffer is open. */
     synchronized boolean tryReserve(Account writer, int payloadBytes) {
         Waiter first = writer.container.waiters.peek();
-        if (closed
-                || (first != null
-                        && writer.heldBytes + payloadBytes + OVERHEAD_BYTES > getTotalBytes(first.writer()))) {
-            return false;
-        }
-        return tryAllocate(writer, payloadBytes)
-                || (oversizedAppends.isEmpty() && tryAddOversized(new Waiter(writer, payloadBytes)));
+        return (first == null || writer.heldBytes + payloadBytes + OVERHEAD_BYTES <= getTotalBytes(first.writer()))
+                && tryAllocate(writer, payloadBytes);
     }
 
-    /** Queues a reservation. Its result is true once the append may be sent, and false if it never may. */
+    /** Queues a reservation. Its result is true once the memory is reserved, and false if it never will be. */
     synchronized Waiter addWaiter(Account writer, int payloadBytes) {
-        var waiter = new Waiter(writer, payloadBytes);
+        var waiter = new Waiter(writer, payloadBytes, new CompletableFuture<>());
         writer.container.waiters.add(waiter);
         containersWithWaiters.add(writer.container);
         serveWaiters();
         return waiter;
     }
 
-    /** Ends both waits of {@code waiter}. Its result becomes false, unless it has one. */
+    /** Gives {@code waiter} the result false, unless it has a result. */
     synchronized void cancelWaiter(Waiter waiter) {
-        waiter.accounted().complete(null);
         if (waiter.result().complete(false)) {
             serveWaiters();
         }
     }
 
     synchronized void release(Account writer, int payloadBytes) {
-        Waiter oversized = writer.container.oversizedAppend;
-        if (oversized != null && oversized.writer().equals(writer) && oversized.payloadBytes() == payloadBytes) {
-            removeOversized(oversized);
+        int sizeBytes = payloadBytes + OVERHEAD_BYTES;
+        if (writer.equals(oversizedHolder) && sizeBytes == oversizedBytes) {
+            oversizedHolder = null;
+            // The oversized appends of other containers are next.
+            if (containersWithWaiters.remove(writer.container)) {
+                containersWithWaiters.add(writer.container);
+            }
         } else {
-            addHeldBytes(writer, -(payloadBytes + OVERHEAD_BYTES));
+            addHeldBytes(writer, -sizeBytes);
         }
-        if (closed || !containersWithWaiters.isEmpty() || oversizedAppends.size() > 1) {
+        if (closed || !containersWithWaiters.isEmpty()) {
             serveWaiters();
         }
     }
@@ -102,6 +97,9 @@ final class AppendBuffer {
     }
 
     private boolean tryAllocate(Account writer, int payloadBytes) {
+        if (closed) {
+            return false;
+        }
         int sizeBytes = payloadBytes + OVERHEAD_BYTES;
         ContainerShare container = writer.container;
         int holderCount = container.holderCount + (writer.heldBytes == 0 ? 1 : 0);
@@ -110,37 +108,16 @@ final class AppendBuffer {
             addHeldBytes(writer, sizeBytes);
             return true;
         }
+        if (oversizedHolder == null && writer.heldBytes == 0 && sizeBytes > container.heldBytes) {
+            oversizedHolder = writer;
+            oversizedBytes = sizeBytes;
+            return true;
+        }
         return false;
     }
 
-    private boolean tryAddOversized(Waiter append) {
-        ContainerShare container = append.writer().container;
-        if (container.oversizedAppend != null
-                || append.writer().heldBytes > 0
-                || append.payloadBytes() + OVERHEAD_BYTES <= container.heldBytes) {
-            return false;
-        }
-        container.oversizedAppend = append;
-        oversizedAppends.add(append);
-        oversizedAppends.element().accounted().complete(null);
-        return true;
-    }
-
-    private void removeOversized(Waiter append) {
-        append.writer().container.oversizedAppend = null;
-        oversizedAppends.remove(append);
-        append.accounted().complete(null);
-        if (!oversizedAppends.isEmpty()) {
-            oversizedAppends.element().accounted().complete(null);
-        }
-    }
-
-    private static long getTotalBytes(Account writer) {
-        Waiter oversized = writer.container.oversizedAppend;
-        return writer.heldBytes
-                + (oversized != null && oversized.writer().equals(writer)
-                        ? oversized.payloadBytes() + OVERHEAD_BYTES
-                        : 0);
+    private long getTotalBytes(Account writer) {
+        return writer.heldBytes + (writer.equals(oversizedHolder) ? oversizedBytes : 0);
     }
 
     private void addHeldBytes(Account writer, int deltaBytes) {
@@ -151,46 +128,26 @@ final class AppendBuffer {
     }
 
     private void serveWaiters() {
-        for (Waiter append : ImmutableList.copyOf(Iterables.skip(oversizedAppends, 1))) {
-            if (tryAllocate(append.writer(), append.payloadBytes())) {
-                removeOversized(append);
-            }
-        }
         for (ContainerShare container : containersWithWaiters) {
             while (!container.waiters.isEmpty() && tryServe(container.waiters.element())) {
                 container.waiters.remove();
             }
         }
         containersWithWaiters.removeIf(container -> container.waiters.isEmpty());
-        if (closed && usedBytes == 0 && oversizedAppends.isEmpty()) {
+        if (closed && usedBytes == 0 && oversizedHolder == null) {
             drained.complete(null);
         }
     }
 
     private boolean tryServe(Waiter waiter) {
-        if (waiter.result().isDone()) {
-            return true;
+        if (!waiter.result().isDone() && (closed || tryAllocate(waiter.writer(), waiter.payloadBytes()))) {
+            waiter.result().complete(!closed);
         }
-        if (closed || tryAllocate(waiter.writer(), waiter.payloadBytes())) {
-            waiter.accounted().complete(null);
-        } else if (!tryAddOversized(waiter)) {
-            return false;
-        }
-        waiter.result().complete(!closed);
-        return true;
+        return waiter.result().isDone();
     }
 
-    /**
-     * A reservation that waits for memory. Only the buffer completes its futures.
-     *
-     * @param accounted completes when the caller, which has submitted the append, may return
-     */
-    record Waiter(
-            Account writer, int payloadBytes, CompletableFuture<Boolean> result, CompletableFuture<Void> accounted) {
-        Waiter(Account writer, int payloadBytes) {
-            this(writer, payloadBytes, new CompletableFuture<>(), new CompletableFuture<>());
-        }
-    }
+    /** A reservation that waits for memory. Only the buffer completes {@code result}. */
+    record Waiter(Account writer, int payloadBytes, CompletableFuture<Boolean> result) {}
 
     /** The memory of one writer. Guarded by the buffer. */
     static final class Account {
@@ -204,7 +161,6 @@ final class AppendBuffer {
 
     private static final class ContainerShare {
         private final Queue<Waiter> waiters = new ArrayDeque<>(0);
-        private @Nullable Waiter oversizedAppend;
         private long heldBytes;
 
         /** The number of writers that hold memory. */

@@ -8,12 +8,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,44 +69,26 @@ final class AppendPipeline {
     }
 
     /**
-     * Blocks until memory is reserved, and returns the result of {@code submission}. Returns empty if the client closes or the
-     * request timeout elapses first. An oversized append may instead block after its submission; see {@link AppendBuffer}.
+     * Blocks until memory is reserved. Returns false if the client closes or the request timeout elapses first.
      *
-     * @throws UnavailableException if the thread is interrupted before the submission
+     * @throws UnavailableException if the thread is interrupted first
      */
-    <T> Optional<T> reserveMemory(AppendBuffer.Account writer, int payloadBytes, Supplier<T> submission) {
+    boolean reserveMemory(AppendBuffer.Account writer, int payloadBytes) {
         checkState(!getLoop().isLoopThread(), "append would block the client's event loop");
-        throwIfInterrupted();
         AppendBuffer.Waiter waiter = buffer.addWaiter(writer, payloadBytes);
         NodeTransport.Timer timer = getLoop().schedule(timeout, () -> buffer.cancelWaiter(waiter));
         try {
-            awaitOrCancel(waiter, waiter.result());
-            if (!waiter.result().join()) {
-                throwIfInterrupted();
-                return Optional.empty();
-            }
-            T result = submission.get();
-            awaitOrCancel(waiter, waiter.accounted());
-            return Optional.of(result);
-        } finally {
-            timer.cancel();
-        }
-    }
-
-    private void throwIfInterrupted() {
-        if (Thread.currentThread().isInterrupted() && !buffer.isClosed()) {
-            throw new UnavailableException("interrupted while waiting for append buffer memory");
-        }
-    }
-
-    /** An interrupt stays set, and cancels {@code waiter}. */
-    private void awaitOrCancel(AppendBuffer.Waiter waiter, CompletableFuture<?> stage) {
-        try {
-            getLoop().getCallbacks().awaitAppends(stage);
+            getLoop().getCallbacks().awaitAppends(waiter.result());
         } catch (InterruptedException interrupt) {
             Thread.currentThread().interrupt();
             buffer.cancelWaiter(waiter);
+            if (!waiter.result().join()) {
+                throw new UnavailableException("interrupted while waiting for append buffer memory");
+            }
+        } finally {
+            timer.cancel();
         }
+        return waiter.result().join();
     }
 
     void addActiveWriter(WriterSession writer) {

@@ -198,9 +198,9 @@ public final class SegmentWriter implements AutoCloseable {
         if (rejection != null) {
             return CompletableFuture.failedFuture(rejection);
         }
-        return pipeline.reserveMemory(
-                        session.bufferAccount, payload.size(), () -> submitReserved(payload, expectedOffset))
-                .orElseGet(this::failAdmission);
+        return pipeline.reserveMemory(session.bufferAccount, payload.size())
+                ? submitReserved(payload, expectedOffset)
+                : failAdmission();
     }
 
     private CompletableFuture<AppendResult> submitReserved(ByteString payload, long expectedOffset) {

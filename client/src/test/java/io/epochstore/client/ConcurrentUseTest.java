@@ -483,23 +483,6 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
     }
 
     @Test
-    void oversizedAppendIsSentWhileThatOfAnotherContainerIsUnacknowledged() throws Exception {
-        assertThat(openWriterWithFullBuffer().tryAppend(PAYLOAD)).isEmpty();
-        SegmentWriter writer = openWriter(nodeB, CONTAINER_1_SEGMENT_ID);
-        assertThat(writer.tryAppend(PAYLOAD)).isEmpty();
-
-        for (int index = 0; index < 2; index++) {
-            var call = startBlockingCall(() -> submitAppends(writer, 1));
-            var append = nodeB.takeAppend();
-            assertStillBlocked(call);
-            append.acknowledge(0);
-            call.join();
-        }
-
-        writer.flush();
-    }
-
-    @Test
     void closeReleasesWaiterForBufferMemory() throws Exception {
         SegmentWriter writer = openWriterWithFullBuffer();
         var blocked = startBlockingCall(() -> writer.append(PAYLOAD).join());
