@@ -34,7 +34,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Lookup by time skips appends | [Fixed](bug-late-commit-dated-early.md) | |
 | `FindOffset` as an end bound omits records | No bug | It rounds down, as documented. An upper bound is a missing feature |
 | Inexact damage status | [Open](bug-damage-status-is-inexact.md) | Reproduced in a test for a new epoch; no fix tried |
-| `gc status` omits deleted bytes in shared packs | [Fixed](bug-gc-status-omits-packed-bytes.md) | |
+| `gc status` omits deleted bytes in shared packs | [Fixed](bug-gc-status-omits-packed-bytes.md) | Open for the truncated part of an extent |
 | False critical alert, and a killed node missing from the status | Fixed | [The alert](bug-alert-for-unscraped-node.md), and [the status page](bug-killed-node-leaves-status-page.md) |
 | One lookup by time differed between two old commits | Open | Not tried; its seed is unknown. It skipped nothing |
 | **Crashes and hangs** | | |

@@ -2,7 +2,6 @@ package io.epochstore.client;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -43,8 +42,10 @@ final class CallbackFuture<T> extends CompletableFuture<T> {
      */
     private volatile AtomicReference<List<CompletionStage<?>>> origins;
 
-    /** Shared, so that polling does not accumulate dependent actions. */
-    private volatile @Nullable CompletableFuture<Void> timedWaitSignal;
+    /** Shared, so that polling does not accumulate dependent actions, until another action is added that would run before it. */
+    private volatile @Nullable TimedWait timedWait;
+
+    private record TimedWait(CompletableFuture<Void> signal, int dependentCount) {}
 
     /** Whether this is the private source of one asynchronous stage. */
     private boolean isolated;
@@ -62,18 +63,6 @@ final class CallbackFuture<T> extends CompletableFuture<T> {
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
         return new CallbackFuture<>(callbacks, origins);
-    }
-
-    @Override
-    public boolean complete(T value) {
-        callbacks.recordCompletion(this);
-        return super.complete(value);
-    }
-
-    @Override
-    public boolean completeExceptionally(Throwable failure) {
-        callbacks.recordCompletion(this);
-        return super.completeExceptionally(failure);
     }
 
     @Override
@@ -252,10 +241,14 @@ final class CallbackFuture<T> extends CompletableFuture<T> {
     @Override
     public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
         if (!isDone()) {
-            CompletableFuture<Void> signal = requireNonNullElseGet(timedWaitSignal, this::createSignal);
-            timedWaitSignal = signal;
+            TimedWait wait = timedWait;
+            int dependentCount = getNumberOfDependents();
+            if (wait == null || wait.dependentCount() != dependentCount) {
+                wait = new TimedWait(createSignal(), dependentCount + 1);
+                timedWait = wait;
+            }
             try {
-                signal.get(timeout, unit);
+                wait.signal().get(timeout, unit);
             } catch (TimeoutException expired) {
                 if (!isDone()) {
                     throw expired;
@@ -309,9 +302,6 @@ final class CallbackFuture<T> extends CompletableFuture<T> {
     private void awaitIfOnCallbackThread() throws InterruptedException {
         if (isDone() || !callbacks.isCallbackThread()) {
             return;
-        }
-        if (!awaitsCallbackThread()) {
-            callbacks.runRemainingStages();
         }
         var completion = new CountDownLatch(1);
         var unused = whenComplete((value, failure) -> completion.countDown());

@@ -32,9 +32,6 @@ final class CallbackQueue {
     /** Set while a callback runs. A thread compares it only with itself, so a stale value is harmless. */
     private @Nullable Thread callbackThread;
 
-    /** The future whose dependent actions the current callback runs. Confined to the callback thread. */
-    private @Nullable CompletableFuture<?> completingFuture;
-
     private volatile boolean waitingForAppends;
 
     CallbackQueue(EventLoop loop, Executor executor) {
@@ -75,7 +72,7 @@ final class CallbackQueue {
 
     @SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity, as intended.
     private <T> CompletableFuture<T> repeatResult(CompletableFuture<T> source, Executor callbackExecutor) {
-        CompletableFuture<Void> trigger = new CallbackFuture<>(this);
+        var trigger = new CallbackFuture<Void>(this);
         CompletableFuture<T> result = trigger.thenCompose(unused -> source);
         var delivery = new CompletableFuture<Void>();
         pendingDeliveries.add(delivery);
@@ -86,20 +83,6 @@ final class CallbackQueue {
         };
         var unused = source.whenComplete((value, failure) -> callbackExecutor.execute(() -> runCallback(callback)));
         return result;
-    }
-
-    void recordCompletion(CompletableFuture<?> future) {
-        if (isCallbackThread() && completingFuture == null) {
-            completingFuture = future;
-        }
-    }
-
-    /** Runs the other dependent actions of the current callback's future, one of which it may wait for. Callback thread only. */
-    void runRemainingStages() {
-        if (completingFuture != null && completingFuture.isDone()) {
-            // On a future that is done, this is the only effect.
-            completingFuture.cancel(false);
-        }
     }
 
     boolean isCallbackThread() {
@@ -181,7 +164,6 @@ final class CallbackQueue {
         // An interrupt status that one callback leaves set would abort a blocking call of the next.
         boolean unused = Thread.interrupted();
         deadlockDetector.recordCallbackEnd();
-        completingFuture = null;
         callbackThread = null;
     }
 }

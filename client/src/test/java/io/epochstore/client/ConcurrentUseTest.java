@@ -398,18 +398,46 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
     }
 
     @Test
-    void callbackMayJoinAnotherStageOfItsFuture() throws Exception {
-        var opening = client.openWriter(SEGMENT_ID);
-        var segmentId = opening.thenApply(SegmentWriter::getSegmentId);
-        var joinedSegmentId = opening.thenApply(writer -> segmentId.join());
-        acceptOpen(nodeA, 0);
-        assertThat(joinedSegmentId.join()).isEqualTo(SEGMENT_ID);
+    void callbackMayJoinAStageWhoseCallbackJoinsAnAsynchronousOne() throws Exception {
+        var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
+        var joining = new CompletableFuture<Thread>();
+        var middle = new CompletableFuture<CompletableFuture<Long>>();
+        var release = new CompletableFuture<Long>();
+        // Dependent actions run in reverse order.
+        var last = result.thenApply(value -> middle.join().join());
+        var first = new CompletableFuture<CompletableFuture<Long>>();
+        middle.complete(result.thenApply(value -> {
+            joining.complete(Thread.currentThread());
+            return first.join().join();
+        }));
+        first.complete(result.thenApplyAsync(value -> release.join()));
+        nodeA.takeAppend().acknowledge(0);
 
-        var result = opening.join().append(PAYLOAD);
-        var offset = result.thenApply(AppendResult::offset);
-        var joinedOffset = result.thenApply(value -> offset.join());
-        nodeA.takeAppend().acknowledge(7);
-        assertThat(joinedOffset.join()).isEqualTo(7);
+        waitUntil(() -> joining.join().getState() == Thread.State.TIMED_WAITING);
+        release.complete(7L);
+
+        assertThat(last).succeedsWithin(Duration.ofSeconds(10)).isEqualTo(7L);
+    }
+
+    @Test
+    void repeatedTimedGetReturnsBeforeACallbackThatWasAddedInBetween() throws Exception {
+        var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
+        assertThatThrownBy(() -> result.get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+        var release = new CompletableFuture<Void>();
+        var callback = result.thenRun(release::join);
+        var call = new FutureTask<>(() -> result.get(1, TimeUnit.MINUTES));
+        var caller = new Thread(call);
+        caller.start();
+        waitUntil(() -> caller.getState() == Thread.State.TIMED_WAITING);
+
+        nodeA.takeAppend().acknowledge(0);
+
+        try {
+            assertThat(call).succeedsWithin(Duration.ofSeconds(10));
+        } finally {
+            release.complete(null);
+        }
+        callback.join();
     }
 
     @Test

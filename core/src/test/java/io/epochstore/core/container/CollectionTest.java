@@ -10,6 +10,7 @@ import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
@@ -315,6 +316,25 @@ class CollectionTest {
                     cluster.await(container.collectNow());
                     assertThat(isTextStored(cluster, "erased bytes")).isFalse();
                     assertThat(getUnreferencedPackBytes(container)).isZero();
+                });
+    }
+
+    @Test
+    void statusShowsTheTruncatedPartOfAPackedExtent() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = writeChunks(cluster, container, 1);
+                    cluster.await(container.truncateSegment(writer.segmentId(), 9));
+                    cluster.await(container.collectNow());
+
+                    assertThat(isTextStored(cluster, "012345678")).isTrue();
+                    KnownBug.expectFailure(
+                            "bug-gc-status-omits-packed-bytes",
+                            () -> assertThat(getUnreferencedPackBytes(container))
+                                    .isPositive());
                 });
     }
 
