@@ -77,9 +77,14 @@ final class OwnerObjectStore extends ForwardingObjectStore {
                 }
             }
             // Blocks throughout an outage of the bucket, which therefore fails only one round.
-            var _ = session.exists(
-                    FenceKey.ofOutageProbe(ChunkKey.parse(key).orElseThrow()).format());
+            var _ = session.exists(getProbeKey(ChunkKey.parse(key).orElseThrow()));
         }
+    }
+
+    /** Returns a key of the container and bucket of {@code chunk}, in an unused epoch, so that no damage can fail its GET. */
+    private static String getProbeKey(ChunkKey chunk) {
+        return FenceKey.ofJournal(chunk.containerId(), Integer.MAX_VALUE, chunk.bucket())
+                .format();
     }
 
     /** Excludes the records and slots that decide fencing and commits. */

@@ -77,6 +77,34 @@ class PersistentStoreFaultTest {
     }
 
     @Test
+    void compactionEndsWhileAllGetsOfAnEarlierEpochFail() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 2,
+                cluster -> {
+                    Container owner = cluster.openContainer("owner");
+                    cluster.append(owner, cluster.createSegment(owner, "truck").newAppend(1, "x"));
+                    cluster.await(owner.checkpointNow());
+                    String key = cluster.findKeys("c3/E1/pack/").getFirst();
+                    Container next = cluster.openContainer("next");
+                    cluster.await(next.collectNow());
+                    cluster.injectFault(
+                            request -> request.operation() == StoreRequest.Operation.READ
+                                    && request.key().startsWith("c3/E1/"),
+                            TestCluster.TRANSIENT_FAILURE);
+
+                    var compaction = next.compactNow();
+                    cluster.sleepMillis(600_000);
+
+                    assertThat(compaction).isDone();
+                    assertThat(next.getStatus().damage().objects())
+                            .extracting(Damage.DamagedObject::key)
+                            .contains(key);
+                    cluster.clearFaults();
+                });
+    }
+
+    @Test
     void objectStaysReportedWhileOnlyGetsOfItsStartFail() {
         TestCluster.runScenario(
                 ContainerConfig.DEFAULT,

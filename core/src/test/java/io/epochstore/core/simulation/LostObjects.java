@@ -103,8 +103,12 @@ final class LostObjects {
         // A delayed PUT can re-create a lost epoch record, whose journal slot 1 is then sealed. That seal must stay.
         // If the PUT was a losing contender's, its record contradicts the evidence, and must be replaced.
         for (LostTail tail : tailsByContainer.values()) {
+            boolean firstSlotRecreated = tail.objects().keySet().stream()
+                    .anyMatch(key -> key.matches(".*/journal/O1(\\.b\\d+)?")
+                            && target.getObjects().containsKey(key));
             tail.objects().forEach((key, content) -> {
-                if (key.contains("/epoch/") || !target.getObjects().containsKey(key)) {
+                if ((key.contains("/epoch/") && !firstSlotRecreated)
+                        || !target.getObjects().containsKey(key)) {
                     target.getObjects().put(key, content);
                 }
             });

@@ -223,11 +223,9 @@ public record LogQuorum(
         Supplier<CorruptObjectException> missing =
                 () -> CorruptObjectException.forMissingObject(header.key(), "an earlier read found it present");
         try (LogChunk chunk = readIntactCopy(
-                        copies,
-                        (bucket, copy) -> readWithEnvelope(bucket, header, copy),
-                        LogChunk::close,
-                        corruption -> {
-                            throw corruption.orElseGet(missing);
+                        copies, (bucket, copy) -> readWithEnvelope(bucket, header, copy), LogChunk::close, _ -> {
+                            // Not the corruption of another copy, which a takeover would report as permanent.
+                            throw missing.get();
                         })
                 .orElseThrow(missing)) {
             SlotWriter.writeSlot(store, target, chunk.bytes());
