@@ -88,6 +88,10 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Removed bytes stay in a partly truncated, quarantined or locked object | No bug | Documented: collection deletes whole objects |
 | A node overtakes `repair --object` with the next journal key | [Fixed](bug-node-overtakes-repair.md) | |
 | `repair` ignores an unreferenced copy after a restore | [Fixed](bug-repair-ignores-unreferenced-copies.md) | |
+| A backup that overlapped `bucket add` or `replace` could not be restored | [Fixed](bug-bucket-change-during-backup.md) | |
+| The loss of an added chunk bucket had no recovery | [Fixed](bug-lost-chunk-bucket.md) | |
+| An added bucket's endpoint could not change | [Fixed](bug-added-bucket-endpoint-change.md) | |
+| An owner that left a lost log bucket discarded the last copy of its log | [Fixed](bug-renewal-discards-lost-log.md) | |
 | A restore of one bucket drops a whole epoch | [Fixed](bug-restore-drops-collected-epoch.md) | [Unless](bug-restore-discards-epoch-silently.md) its journal was partly copied, or none of its chunks survives |
 | After a restore, the audit deletes an earlier epoch's only copy | [Fixed](bug-audit-deletes-earlier-epoch-copy.md) | |
 | `repair` restores discarded bytes after the loss of a table chunk | [Fixed](bug-repair-restores-discarded-bytes.md) | Unless a repair preceded the acceptance, or the restored journal is lost |

@@ -87,21 +87,26 @@ public final class BucketCommands {
         printBuckets(retirement.completeRetirement(store, List.of(index)), List.of(), store, printer);
     }
 
-    @Command(name = "retire", description = "Retire all log buckets, or continue a retirement.")
+    @Command(name = "retire", description = "Retire all log buckets or a lost bucket, or continue a retirement.")
     void retireBuckets(
             @Mixin StoreOption store,
             @Mixin RetirementOptions retirement,
             @Mixin ResultPrinter printer,
-            @Parameters(paramLabel = "INDEX", arity = "1..*", split = ",", description = "The log buckets.")
+            @Parameters(paramLabel = "INDEX", arity = "1..*", split = ",", description = "The buckets.")
                     List<Integer> indexes) {
         var _ = editBuckets(store, (editor, _) -> {
             retirement.verifyRetirement(editor, indexes);
+            if (retirement.isLost()) {
+                editor.retireLostChunkBuckets(indexes);
+            }
             return editor.changeBuckets(Role.LOG, List.of(), indexes);
         });
         printBuckets(retirement.completeRetirement(store, indexes), List.of(), store, printer);
     }
 
-    @Command(name = "relocate", description = "In a copy of the store, record where the copy of an added bucket is.")
+    @Command(
+            name = "relocate",
+            description = "Record where an added bucket is in a copy of the store, or after a change of its endpoint.")
     void relocateBucket(
             @Mixin StoreOption store,
             @Mixin BucketSafetyOption safety,
@@ -134,6 +139,7 @@ public final class BucketCommands {
             Role role,
             List<StoreUri> uris,
             List<Integer> retiringIndexes) {
+        editor.verifyNoRecordLost();
         safety.verifyNewBuckets(editor, uris, environment);
         return editor.changeBuckets(role, uris.stream().map(StoreUri::toString).toList(), retiringIndexes);
     }

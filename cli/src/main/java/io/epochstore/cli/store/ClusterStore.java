@@ -74,7 +74,7 @@ record ClusterStore(
         for (int index : unusableBuckets) {
             checkState(
                     buckets.getRecord().getState(index) != State.ACTIVE,
-                    "bucket %s is unreachable; restore it, or run 'epochstore bucket replace' if it is a lost log bucket",
+                    "bucket %s is unreachable; restore it. If it is lost, run 'epochstore bucket replace' for a log bucket, or 'epochstore bucket retire --lost' for a chunk bucket",
                     index);
         }
     }

@@ -132,6 +132,9 @@ public final class RepairCommand implements Runnable {
         var records =
                 new RetentionPauseRecords(target.objects(), target.cluster().clusterId());
         Rereader rereader = Rereader.withBackoff(target.environment());
+        if (!dryRun) {
+            records.fillGaps(rereader);
+        }
         records.findDamage(rereader).ifPresent(damage -> {
             if (!dryRun) {
                 records.replaceDamagedRecord(rereader);

@@ -44,8 +44,12 @@ final class RetirementOptions {
     @Option(
             names = "--lost",
             description =
-                    "The only log bucket, or two of three, are gone for good: retire them at once, and give up the appends that only they have. Then run 'epochstore repair'.")
+                    "An added chunk bucket, the only log bucket, or two of three, are gone for good: retire them at once, and give up the data that only they have. Then run 'epochstore repair'.")
     private boolean lost;
+
+    boolean isLost() {
+        return lost;
+    }
 
     /** Throws if the retirement of the buckets {@code indexes} must not begin. */
     void verifyRetirement(BucketEditor editor, List<Integer> indexes) {
@@ -74,7 +78,8 @@ final class RetirementOptions {
             if (lost) {
                 command.commandLine()
                         .getErr()
-                        .println("Run 'epochstore repair': until then, a container whose log is lost does not open.");
+                        .println(
+                                "Run 'epochstore repair': until then, a container whose log or journal is lost does not open.");
             }
             return latest;
         }

@@ -174,6 +174,12 @@ final class AddedBucketOwnership {
                 .formatted(index, buckets.findAddedBucket(index).orElseThrow().uri());
     }
 
+    static String describeUnlisted(int index) {
+        return ("no bucket record lists it, so the store lacks the last objects under buckets/. Run 'epochstore bucket relocate %1$d URI'"
+                        + " with the copy of that bucket, or 'epochstore bucket retire %1$d --lost' if there is none")
+                .formatted(index);
+    }
+
     static BucketOwnershipException newForeignBucketError(String uri) {
         return new BucketOwnershipException(
                 uri

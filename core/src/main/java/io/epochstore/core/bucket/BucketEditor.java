@@ -10,11 +10,15 @@ import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.BucketRecord.State;
 import io.epochstore.core.format.layout.BucketRecords;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EnsembleRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
+import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.IncompatibleStoreException;
+import io.epochstore.core.format.layout.KeyListing;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.OwnerRecord.Lineage;
 import io.epochstore.core.format.layout.OwnerRecords;
 import io.epochstore.core.format.layout.Rereader;
@@ -32,6 +36,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Changes a cluster's buckets, each time by creating the next {@link BucketRecord}. Every change may be repeated, and may
@@ -41,6 +46,11 @@ public final class BucketEditor {
     /** The possible numbers of active log buckets. */
     public static final Set<Integer> LOG_BUCKET_COUNTS = Set.of(0, 1, 3);
 
+    /** The URI of a retired bucket whose record was lost. */
+    private static final String UNKNOWN_URI = "unknown";
+
+    private final ClusterRecord cluster;
+    private final ObjectStore formatStore;
     private final BucketRecords records;
     private final EnsembleRecords ensembles;
     private final List<String> formatUris;
@@ -57,9 +67,10 @@ public final class BucketEditor {
             List<? extends ObjectStore> formatBuckets,
             BucketConnector connector,
             Environment environment) {
-        ObjectStore store = BucketRouter.of(formatBuckets, environment.scheduler());
-        this.records = new BucketRecords(store, cluster);
-        this.ensembles = new EnsembleRecords(store, cluster.clusterId());
+        this.cluster = cluster;
+        this.formatStore = BucketRouter.of(formatBuckets, environment.scheduler());
+        this.records = new BucketRecords(formatStore, cluster);
+        this.ensembles = new EnsembleRecords(formatStore, cluster.clusterId());
         this.formatUris = formatBuckets.stream().map(ObjectStore::getUri).toList();
         this.originCheck = new OriginCheck(formatBuckets.getFirst(), connector, environment);
         this.storeOwnership = new StoreOwnership(cluster, formatBuckets, connector, environment);
@@ -83,8 +94,8 @@ public final class BucketEditor {
             for (int index : retiringIndexes) {
                 AddedBucket bucket = requireAddedBucket(base, index);
                 checkArgument(
-                        bucket.role() == Role.LOG,
-                        "bucket %s holds chunks, and only a log bucket can be retired",
+                        bucket.role() == Role.LOG || (bucket.state() == State.RETIRED && uris.isEmpty()),
+                        "bucket %s holds chunks, and leaves only through 'epochstore bucket retire --lost'",
                         index);
                 if (bucket.state() == State.ACTIVE) {
                     buckets.set(index - base.formatBucketCount(), bucket.withState(State.RETIRING));
@@ -113,6 +124,15 @@ public final class BucketEditor {
                         }
                     });
             var _ = addedOwnership.verifyRecord(createSuccessor(base, buckets));
+            for (int index : base.listActive(role)) {
+                checkArgument(
+                        base.findAddedBucket(index)
+                                        .filter(entry -> uris.contains(entry.uri()))
+                                        .isEmpty()
+                                || isUsable(base, index),
+                        "bucket %s has that URI, but is unreachable or lacks its identity; restore it, or retire it as lost",
+                        index);
+            }
             for (String uri : newUris) {
                 UUID id = establishIdentity(uri);
                 checkArgument(
@@ -130,6 +150,57 @@ public final class BucketEditor {
                         id, role, State.ACTIVE, uri, originCheck.readOrigin(), storeId, unsafeAccepted));
             }
         });
+    }
+
+    /** Throws if the store lacks a bucket record, so that a new bucket could get the index of an earlier one. */
+    public void verifyNoRecordLost() {
+        CitedPlacements cited = CitedPlacements.readFrom(formatStore, cluster, environment);
+        int requiredNumber = Math.max(cited.getMaxRecordNumber(), records.findHighestListedNumber());
+        BucketRecord latest = readRecord();
+        checkArgument(
+                cited.getMaxBucketIndex() < latest.getBucketCount(),
+                "an epoch uses bucket %s, but %s",
+                cited.getMaxBucketIndex(),
+                AddedBucketOwnership.describeUnlisted(cited.getMaxBucketIndex()));
+        checkArgument(
+                requiredNumber <= latest.number(),
+                "the store lacks %s%s; restore that object, or run 'epochstore bucket relocate' in a restored store",
+                BucketRecords.KEY_PREFIX,
+                latest.number() + 1);
+    }
+
+    /**
+     * Retires those of {@code indexes} that are chunk buckets, or whose record a restored store lacks, and gives up their
+     * objects. No container can leave such a bucket without a repair, so there is nothing to wait for.
+     */
+    public void retireLostChunkBuckets(List<Integer> indexes) {
+        var _ = updateRecord((base, buckets) -> {
+            for (int index : indexes.stream().distinct().sorted().toList()) {
+                if (index == base.formatBucketCount() + buckets.size() && isCopy()) {
+                    buckets.add(new AddedBucket(
+                            new UUID(0, index),
+                            Role.CHUNK,
+                            State.RETIRED,
+                            UNKNOWN_URI,
+                            originCheck.readOrigin(),
+                            establishStoreId(base, /* mayTakeOver= */ false, Status::verifyKnown),
+                            /* unsafeAccepted= */ false));
+                    continue;
+                }
+                AddedBucket entry = requireAddedBucket(base, index);
+                if (entry.role() == Role.CHUNK && entry.state() != State.RETIRED) {
+                    checkArgument(
+                            !isUsable(base, index), "bucket %s holds chunks and answers, so it is not lost", index);
+                    buckets.set(index - base.formatBucketCount(), entry.withState(State.RETIRED));
+                }
+            }
+            if (!buckets.equals(base.addedBuckets())) {
+                var _ = establishStoreId(base, /* mayTakeOver= */ false, Status::verifyKnown);
+            }
+        });
+        if (isCopy()) {
+            var _ = createCitedRecords();
+        }
     }
 
     /**
@@ -152,8 +223,7 @@ public final class BucketEditor {
     }
 
     private void verifyRetirement(BucketRecord latest, int index, boolean lost) {
-        AddedBucket entry = requireAddedBucket(latest, index);
-        if (entry.role() != Role.LOG || entry.state() == State.RETIRED) {
+        if (latest.getRole(index) != Role.LOG || latest.isRetired(index)) {
             return;
         }
         if (lost) {
@@ -199,12 +269,19 @@ public final class BucketEditor {
 
     /**
      * Records, in a copy of the store, that its bucket {@code index} is at {@code uri}. That is possible until nodes serve
-     * from the copy, so none can still use the previous URI.
+     * from the copy, so none can still use the previous URI. {@code index} may be the next unused one, if the copy lacks that
+     * bucket's record. With {@code takeOver}, any store may also record another endpoint of the same bucket.
      *
      * @param takeOver the operator's statement that no other store will use that bucket again, and that no node runs
      * @param safetyCheck may write probe objects in the bucket, and throws to refuse it
      */
     public BucketRecord relocateBucket(int index, String uri, boolean takeOver, Runnable safetyCheck) {
+        records.fillGaps();
+        BucketRecord relocated = recordLocation(index, uri, takeOver, safetyCheck);
+        return takeOver || isCopy() ? createCitedRecords() : relocated;
+    }
+
+    private BucketRecord recordLocation(int index, String uri, boolean takeOver, Runnable safetyCheck) {
         return updateRecord((base, buckets) -> {
             ObjectStore target = openBucket(uri);
             if (takeOver && index >= 0 && index < base.formatBucketCount()) {
@@ -216,7 +293,11 @@ public final class BucketEditor {
                 var _ = establishStoreId(base, /* mayTakeOver= */ true, _ -> {});
                 return;
             }
-            AddedBucket entry = requireAddedBucket(base, index);
+            boolean isUnlisted = index == base.getBucketCount() && (takeOver || isCopy());
+            if (isUnlisted) {
+                buckets.add(inferEntry(base, uri));
+            }
+            AddedBucket entry = requireAddedBucket(createSuccessor(base, buckets), index);
             checkArgument(entry.state() != State.RETIRED, "bucket %s is retired, and needs no relocation", index);
             checkArgument(
                     records.readIdentity(target).equals(Optional.of(entry.id())),
@@ -226,7 +307,8 @@ public final class BucketEditor {
             if (takeOver) {
                 safetyCheck.run();
             }
-            boolean hasMovedWithStore = originCheck.sharesServer(target) && originCheck.hasOrigin(entry.origin());
+            boolean hasMovedWithStore =
+                    !isUnlisted && originCheck.sharesServer(target) && originCheck.hasOrigin(entry.origin());
             UUID storeId = establishStoreId(
                     base,
                     /* mayTakeOver= */ false,
@@ -239,12 +321,17 @@ public final class BucketEditor {
                             verifyUnowned(addedOwnership.readOwner(target), entry, hasMovedWithStore);
                         }
                     });
-            boolean isRelocated = !addedOwnership.listUnrelocated(base).contains(index);
-            checkArgument(
-                    !isRelocated || entry.uri().equals(uri) || isUnaccepted(),
-                    "nodes may be using bucket %s at %s; it can move only with a copy of the whole store",
-                    index,
-                    entry.uri());
+            boolean isRelocated =
+                    !isUnlisted && !addedOwnership.listUnrelocated(base).contains(index);
+            if (isRelocated && !entry.uri().equals(uri) && !isUnaccepted()) {
+                checkArgument(
+                        takeOver && isSameBucket(target, storeId) && !isUsable(base, index),
+                        "nodes may be using bucket %s at %s; it can move only with a copy of the whole store. If only its endpoint"
+                                + " has changed, and the previous one is gone, stop all nodes and pass --take-over",
+                        index,
+                        entry.uri());
+                checkArgument(tryAcquireStore(), "nodes are using the store %s; stop all of them first", formatUris);
+            }
             boolean isRecorded = isRelocated && entry.uri().equals(uri);
             // Without an owner record, a bucket belongs to the store that added it.
             boolean hasAddedBucket = isRecorded
@@ -252,7 +339,7 @@ public final class BucketEditor {
                             .or(() -> storeOwnership.inferStoreId(base, entry.origin()))
                             .equals(Optional.of(storeId));
             claimBucket(uri, storeId, owner -> {
-                if (!takeOver && (owner.latest().isPresent() || !hasAddedBucket)) {
+                if (!takeOver && (owner.latest().isPresent() || isUnlisted || !hasAddedBucket)) {
                     verifyUnowned(owner, entry, hasMovedWithStore);
                 }
             });
@@ -273,6 +360,67 @@ public final class BucketEditor {
                                 unsafeAccepted));
             }
         });
+    }
+
+    /**
+     * Returns the entry of the bucket at {@code uri}, which a lost successor of {@code base} has added. A log bucket is retiring,
+     * since nothing shows which others it has replaced or joined.
+     */
+    private AddedBucket inferEntry(BucketRecord base, String uri) {
+        int index = base.getBucketCount();
+        ObjectStore bucket = openBucket(uri);
+        UUID id = records.readIdentity(bucket)
+                .filter(found -> base.addedBuckets().stream()
+                        .noneMatch(other -> other.id().equals(found)))
+                .filter(_ -> findKey(bucket, _ -> true).map(ChunkKey::bucket).orElse(index) == index)
+                .orElseThrow(
+                        () -> new IllegalArgumentException(uri + " is neither bucket " + index + " nor a copy of it"));
+        boolean holdsChunks = findKey(bucket, key -> !(key instanceof LogKey || key instanceof FenceKey))
+                        .isPresent()
+                || CitedPlacements.readFrom(formatStore, cluster, environment).hasJournalIn(index);
+        return new AddedBucket(
+                id,
+                holdsChunks ? Role.CHUNK : Role.LOG,
+                holdsChunks ? State.ACTIVE : State.RETIRING,
+                uri,
+                originCheck.readOrigin(),
+                /* storeId= */ null,
+                unsafeAccepted);
+    }
+
+    private static Optional<ChunkKey> findKey(ObjectStore bucket, Predicate<ChunkKey> filter) {
+        return KeyListing.streamKeys(bucket, "")
+                .flatMap(key -> ChunkKey.parse(key).stream())
+                .filter(filter)
+                .findFirst();
+    }
+
+    /** Repeats the latest record up to the highest number that an epoch cites, which its takeover requires. */
+    private BucketRecord createCitedRecords() {
+        int citedNumber =
+                CitedPlacements.readFrom(formatStore, cluster, environment).getMaxRecordNumber();
+        BucketRecord latest = readRecord();
+        while (latest.number() < citedNumber) {
+            var _ = records.tryCreate(createSuccessor(latest, latest.addedBuckets()));
+            latest = readRecord();
+        }
+        return latest;
+    }
+
+    /** Returns whether {@code bucket} belongs to {@code storeId}, and has the name and creation times in its owner record. */
+    private boolean isSameBucket(ObjectStore bucket, UUID storeId) {
+        BucketOwner owner = addedOwnership.readOwner(bucket);
+        return owner.belongsTo(storeId)
+                && owner.check().hasOrigin(owner.latest().orElseThrow().origin());
+    }
+
+    /** Returns whether the first format bucket is a copy or was restored, be that accepted or not. */
+    private boolean isCopy() {
+        return addedOwnership
+                .readOwner(originCheck.bucket())
+                .latest()
+                .filter(store -> store.lineage() != Lineage.ORIGINAL || !originCheck.hasOrigin(store.origin()))
+                .isPresent();
     }
 
     /**
@@ -308,13 +456,16 @@ public final class BucketEditor {
             // A port forward to the original looks like a snapshot if the recorded endpoints do not reach the original.
             if (status.relation().mayBeSeparate()
                     && originCheck.hasOrigin(status.owner().origin())) {
-                verifyNoNodeRuns();
+                checkArgument(
+                        tryAcquireStore(),
+                        "nodes are using the store %s through another endpoint, so it is no copy. Use the URIs of those nodes",
+                        formatUris);
             }
         });
     }
 
-    /** Requests the store as another ZooKeeper ensemble would, which a running node refuses. */
-    private void verifyNoNodeRuns() {
+    /** Requests the store as another ZooKeeper ensemble would. Returns false if a running node refuses. */
+    private boolean tryAcquireStore() {
         long ensembleId = environment.random().nextLong();
         int number = ensembles.findLatestNumber() + 1;
         ensembles.createIfAbsent(
@@ -322,12 +473,9 @@ public final class BucketEditor {
         environment.scheduler().sleep(EnsembleRecords.REQUEST_TIMEOUT);
         var grant = new EnsembleRecord(ensembleId, /* granted= */ true, EnsembleRecord.COMMAND_NODE_ID);
         ensembles.createIfAbsent(number + 1, grant);
-        checkArgument(
-                Rereader.withBackoff(environment)
-                        .rereadOnFailure(() -> ensembles.requireRecord(number + 1))
-                        .equals(grant),
-                "nodes are using the store %s through another endpoint, so it is no copy. Use the URIs of those nodes",
-                formatUris);
+        return Rereader.withBackoff(environment)
+                .rereadOnFailure(() -> ensembles.requireRecord(number + 1))
+                .equals(grant);
     }
 
     private boolean isUnaccepted() {
@@ -393,6 +541,9 @@ public final class BucketEditor {
     private boolean isNew(String uri, Role role, List<AddedBucket> buckets) {
         ObjectStore candidate = connector.openBucket(uri);
         for (AddedBucket other : buckets) {
+            if (other.uri().equals(UNKNOWN_URI)) {
+                continue;
+            }
             ObjectStore known = connector.openBucket(other.uri());
             if (known.getName().equals(candidate.getName())
                     && known.getEndpoint().equals(candidate.getEndpoint())) {

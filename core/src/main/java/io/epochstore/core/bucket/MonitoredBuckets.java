@@ -389,7 +389,7 @@ public final class MonitoredBuckets implements BucketDirectory {
                 readLaterRecords();
             }
             AddedBucket expected = record.findAddedBucket(index)
-                    .orElseThrow(() -> new IncompatibleStoreException("no bucket record lists it"));
+                    .orElseThrow(() -> new IncompatibleStoreException(AddedBucketOwnership.describeUnlisted(index)));
             if (unrelocatedBuckets.contains(index)) {
                 throw new IncompatibleStoreException(AddedBucketOwnership.describeUnrelocated(record, index));
             }

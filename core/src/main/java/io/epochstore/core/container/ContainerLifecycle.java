@@ -503,9 +503,15 @@ final class ContainerLifecycle {
         if (current.getPlacement().logBuckets().stream().anyMatch(node.buckets()::isHealthy)) {
             var _ = transition.prefetchState(position);
         }
+        // If the log's buckets are lost, only this owner's memory has the live log, and a grant passes no payload.
+        CompletableFuture<Void> checkpointed = current.getPlacement().isLogMajorityInactive(node.buckets())
+                        && !current.getPlacement().isJournalRetired(node.buckets())
+                ? current.checkpointNow()
+                : CompletableFuture.allOf();
         // The epoch cannot end before its journal record in flight has committed, so it serves until then.
         CompletableFuture<HandoffOffer> prepared = transition
                 .createOffer(position.epoch())
+                .thenCombine(checkpointed, (offer, _) -> offer)
                 .thenCompose(offer -> current.whenIssuedRecordCommitted().handle((_, _) -> offer));
         continueAfter(prepared, offer -> {
             if (phase == Phase.SERVING) {

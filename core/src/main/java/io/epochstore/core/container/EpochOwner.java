@@ -267,6 +267,11 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         context.executor().execute(this::checkpointUnderPressure);
     }
 
+    /** Returns a future that completes when everything committed before this call is in the tables. */
+    CompletableFuture<Void> checkpointNow() {
+        return checkpointer.checkpointNow();
+    }
+
     /** Stops applying commands and starting checkpoints, and returns the commands that were not applied. */
     List<Command<?>> stopAccepting() {
         checkpointer.close();

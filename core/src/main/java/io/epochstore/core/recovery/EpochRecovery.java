@@ -232,8 +232,13 @@ final class EpochRecovery {
                 JournalProgress.findRequiredEnd(store, scheduler, epochRecord.snapshot(), journal.getTailOffset()));
     }
 
-    /** A retired bucket reports every slot as absent, which says nothing about the end of the log. */
+    /** A retired bucket reports every slot as absent, which says nothing about the end of the journal or log. */
     private void verifyLogNotRetired(TakeoverHint hint) {
+        if (epochRecord.snapshot().placement().isJournalRetired(store.buckets())) {
+            throw CorruptObjectException.forMissingObject(
+                    epochRecord.snapshot().getJournalKey(JournalState.FIRST_SLOT + 1),
+                    "its bucket was retired as lost");
+        }
         if (EpochPlacement.isLogRetired(epochRecord.snapshot().placement().logBuckets(), store.buckets())) {
             JournalState state = scanJournal(hint);
             throw CorruptObjectException.forMissingObject(

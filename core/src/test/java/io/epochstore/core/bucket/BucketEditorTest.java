@@ -178,6 +178,46 @@ class BucketEditorTest {
         });
     }
 
+    @Test
+    void chunkBucketIsRetiredAsLostOnlyIfItIsUnusable() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.CHUNK, List.of("added"), List.of());
+            assertThatThrownBy(() -> fixture.editor.retireLostChunkBuckets(List.of(0)))
+                    .hasMessageContaining("format bucket");
+            assertThatThrownBy(() -> fixture.editor.retireLostChunkBuckets(List.of(1)))
+                    .hasMessageContaining("answers");
+            fixture.getObjects("added").clear();
+            assertRefused(fixture, Role.CHUNK, List.of("added"), List.of(), "lacks its identity");
+
+            fixture.editor.retireLostChunkBuckets(List.of(1));
+
+            assertThat(fixture.editor.readRecord().listInUse()).containsExactly(0);
+            assertRefused(fixture, Role.CHUNK, List.of("added"), List.of(), "has been retired");
+        });
+    }
+
+    @Test
+    void takeOverRecordsANewEndpointOfTheSameBucketIfThePreviousOneIsGone() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.CHUNK, List.of("added@old"), List.of());
+            fixture.scheduler.sleep(Duration.ofSeconds(10));
+            fixture.snapshotBucket("added@old", "added@new");
+            fixture.copyBucket("added@old", "added@copy");
+            assertThatThrownBy(() -> fixture.editor.relocateBucket(1, "added@new", true, () -> {}))
+                    .hasMessageContaining("may be using");
+            fixture.setFailing("added@old", true);
+            assertThatThrownBy(() -> fixture.editor.relocateBucket(1, "added@new", false, () -> {}))
+                    .hasMessageContaining("may be using");
+            assertThatThrownBy(() -> fixture.editor.relocateBucket(1, "added@copy", true, () -> {}))
+                    .hasMessageContaining("may be using");
+
+            fixture.editor.relocateBucket(1, "added@new", true, () -> {});
+
+            assertThat(fixture.startWriter("format0").findUnusableBuckets(Duration.ofSeconds(5)))
+                    .isEmpty();
+        });
+    }
+
     private static void assertRefused(
             BucketFixture fixture, Role role, List<String> uris, List<Integer> retiringIndexes, String reason) {
         assertThatThrownBy(() -> fixture.editor.changeBuckets(role, uris, retiringIndexes))

@@ -334,6 +334,25 @@ class LogCopyDamageTest {
         });
     }
 
+    @Test
+    void idleOwnerCheckpointsFromMemoryBeforeItLeavesALostLogBucket() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 1);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.append(owner, writer.newAppend(1, "one"));
+            buckets.loseBucket(1);
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+
+            buckets.replaceLostBucket();
+            cluster.sleepMillis(30_000);
+
+            assertThat(cluster.append(owner, writer.newAppend(2, "two"))).isEqualTo(3);
+            owner.close();
+            assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("onetwo");
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void lostBucketIsNeededOnlyWhileItIsOneOfThreeInTheLatestEpoch(int logBucketCount) {

@@ -235,6 +235,13 @@ public final class SimulatedBuckets {
         indexes.forEach(index -> latestRecord = editor.completeRetirement(index));
     }
 
+    /** Makes the chunk bucket {@code index} lose its identity, and retires it. */
+    public void retireLostChunkBucket(int index) {
+        getClusterObjects(index).getObjects().clear();
+        editor.retireLostChunkBuckets(List.of(index));
+        latestRecord = editor.readRecord();
+    }
+
     public void addLogBuckets(int count) {
         addBuckets(Role.LOG, count, List.of());
     }

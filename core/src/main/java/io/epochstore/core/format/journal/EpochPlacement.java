@@ -70,6 +70,16 @@ public record EpochPlacement(int bucketRecordNumber, int recordBucket, int journ
         return logBuckets.stream().anyMatch(buckets.getRecord()::isRetired);
     }
 
+    /** Returns whether retiring or retired buckets may hold all copies of a committed log slot. */
+    public boolean isLogMajorityInactive(BucketDirectory buckets) {
+        return isMajorityLost(logBuckets, bucket -> buckets.getRecord().getState(bucket) != BucketRecord.State.ACTIVE);
+    }
+
+    /** Returns whether all journal slots but the first were lost with their bucket. */
+    public boolean isJournalRetired(BucketDirectory buckets) {
+        return buckets.getRecord().isRetired(journalBucket);
+    }
+
     /** Returns whether the lost ones of {@code logBuckets} may have held all copies of a committed slot. */
     public static boolean isMajorityLost(List<Integer> logBuckets, Predicate<Integer> isLost) {
         return logBuckets.stream().filter(isLost).count() >= Math.min(2, logBuckets.size());

@@ -82,6 +82,19 @@ public final class BucketRecords {
         return readObject(matcher.group(1) == null ? records : copies, Integer.parseInt(matcher.group(2)));
     }
 
+    /** Returns the highest number of a listed record or copy, or 0. */
+    public int findHighestListedNumber() {
+        return Math.max(records.findHighestListedNumber(), copies.findHighestListedNumber());
+    }
+
+    /** Stores the last listed record under each absent number that hides it from {@link #readLatest}, as in a backup. */
+    public void fillGaps() {
+        BucketRecord last = requireRecord(findHighestListedNumber());
+        for (int number = last.number() - 1, latestNumber = readLatest().number(); number > latestNumber; number--) {
+            var _ = tryCreate(new BucketRecord(number, last.formatBucketCount(), last.addedBuckets()));
+        }
+    }
+
     /** Stores {@code proposal}, and returns false if another record has its number. */
     public boolean tryCreate(BucketRecord proposal) {
         createObject(records, proposal);

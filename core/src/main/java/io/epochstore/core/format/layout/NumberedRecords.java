@@ -7,8 +7,9 @@ import io.netty.buffer.Unpooled;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
 
-/** Permanent objects of one kind, with consecutive numbers from 1. Thread-safe; every call blocks, and none lists. */
+/** Permanent objects of one kind, with consecutive numbers from 1. Thread-safe; every call blocks. */
 record NumberedRecords(ObjectStore objects, UUID clusterId, ObjectKind kind, String keyPrefix) {
     String formatKey(int number) {
         return keyPrefix + number;
@@ -36,6 +37,15 @@ record NumberedRecords(ObjectStore objects, UUID clusterId, ObjectKind kind, Str
                 return absentNumber - 1;
             }
         }
+    }
+
+    /** Returns 0 if there is no record. Unlike {@link #findLatestNumber}, it lists, and so passes a gap of any length. */
+    int findHighestListedNumber() {
+        return KeyListing.streamKeys(objects, keyPrefix.substring(0, keyPrefix.lastIndexOf('/') + 1))
+                .filter(key -> key.matches(Pattern.quote(keyPrefix) + "[1-9][0-9]{0,8}"))
+                .mapToInt(key -> Integer.parseInt(key.substring(keyPrefix.length())))
+                .max()
+                .orElse(0);
     }
 
     void createIfAbsent(int number, BinaryWriter body) {

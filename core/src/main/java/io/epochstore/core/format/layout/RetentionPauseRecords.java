@@ -6,7 +6,7 @@ import java.util.UUID;
 
 /**
  * The stored history of the {@link RetentionPause}: permanent objects with consecutive numbers from 1, each of which
- * supersedes the previous one. Thread-safe; every call blocks, and none lists.
+ * supersedes the previous one. Thread-safe; every call blocks, and only {@link #fillGaps} lists.
  */
 public final class RetentionPauseRecords {
     /** A record's key is this prefix and its number. */
@@ -27,6 +27,19 @@ public final class RetentionPauseRecords {
     public void writeIfNewer(RetentionPause setting) {
         for (int number = records.findLatestNumber(); setting.supersedes(readExisting(number)); number++) {
             createRecord(number + 1, setting);
+        }
+    }
+
+    /** Stores the last listed setting under each absent number that hides it from {@link #readLatest}, as in a backup. */
+    public void fillGaps(Rereader rereader) {
+        int lastNumber = records.findHighestListedNumber();
+        int latestNumber = records.findLatestNumber();
+        if (lastNumber > latestNumber) {
+            readIfIntact(lastNumber, rereader).ifPresent(last -> {
+                for (int number = lastNumber - 1; number > latestNumber; number--) {
+                    createRecord(number, last);
+                }
+            });
         }
     }
 

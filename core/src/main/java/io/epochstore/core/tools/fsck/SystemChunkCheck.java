@@ -92,10 +92,11 @@ final class SystemChunkCheck {
         return intact;
     }
 
-    /** The seals in a log bucket that is retired or down cannot be read. */
+    /** The seals in a retired bucket, or in a log bucket that is down, cannot be read. */
     private boolean isInListedBucket(ChunkKey key) {
         BucketDirectory buckets = store.buckets();
-        return buckets.getRecord().getRole(key.bucket()) == BucketRecord.Role.CHUNK
+        return (buckets.getRecord().getRole(key.bucket()) == BucketRecord.Role.CHUNK
+                        && !buckets.getRecord().isRetired(key.bucket()))
                 || buckets.getListedBuckets().contains(key.bucket());
     }
 

@@ -75,6 +75,11 @@ final class JournalSalvage {
         slots = SurvivingSlots.listJournal(context, epoch);
         readLastSlots();
         slots.reportCommittedSlots(markerOffset);
+        boolean retired = PlacementSalvage.findPlacement(context, epoch)
+                .isJournalRetired(context.getStore().buckets());
+        if (retired) {
+            slots.reportLostTail(JournalState.FIRST_SLOT + 1);
+        }
         boolean unconfirmed = !slots.hasWrittenSlot() && readFirstVersion().isEmpty();
         Optional<JournalState> previousVersion = unconfirmed ? fencePreviousEpoch() : Optional.empty();
         endOffset = sealJournal();
@@ -87,11 +92,12 @@ final class JournalSalvage {
                 .orElseGet(() -> reconstructFirstVersion(previousVersion));
         LongStream.range(state.offset() + 1, endOffset).forEach(this::replaySlot);
         // As in a takeover, the record before a marker is not required.
-        tailLost = endOffset == markerOffset && !slots.isWritten(endOffset - 1) && !slots.isWritten(endOffset - 2);
+        tailLost = retired
+                || (endOffset == markerOffset && !slots.isWritten(endOffset - 1) && !slots.isWritten(endOffset - 2));
         if (tailLost) {
             publications.addLostTail();
         }
-        if (isCollected()) {
+        if (retired || isCollected()) {
             // Any number of records are lost, and so may be chunks that they have published.
             firstUnrecordedEpoch = Math.min(firstUnrecordedEpoch, epoch);
             publications.addLostTableList(state.tables());
@@ -142,7 +148,7 @@ final class JournalSalvage {
         return getCheckpointedLogEnd() == 0 ? 0 : CheckpointRange.computePosition(epoch, getCheckpointedLogEnd());
     }
 
-    /** Returns whether a progress marker proves the loss of the last records, whose number is unknown. */
+    /** Returns whether a progress marker or a retired bucket shows the loss of the last records, whose number is unknown. */
     boolean isTailLost() {
         return tailLost;
     }

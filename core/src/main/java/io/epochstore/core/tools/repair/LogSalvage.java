@@ -85,7 +85,15 @@ final class LogSalvage {
                     range.endOffset(),
                     journal.isLogStartExact(range.epoch()));
         }
-        addEntries(slots, state.logStart(), endOffset, exact);
+        // Without its journal, an epoch of any length seems to start at slot 0. One collected slot stands for all
+        // earlier ones.
+        long minStartOffset = exact || !journal.isTailLost()
+                ? 0
+                : Math.min(
+                                slots.getProvenOffset(),
+                                requireNonNull(slots.getStoredOffsets().ceiling(state.logStart())))
+                        - 1;
+        addEntries(slots, Math.max(state.logStart(), minStartOffset), endOffset, exact);
     }
 
     SurvivingSlots<StoredLogHeader> getSlots() {

@@ -94,6 +94,11 @@ final class SurvivingSlots<T> {
                         offset -> List.of(keys.apply(offset)),
                         offset -> new Observed<>(read.apply(offset), List.of(keys.apply(offset))),
                         (offset, seal) -> {
+                            if (store.buckets()
+                                    .getRecord()
+                                    .isRetired(keys.apply(offset).bucket())) {
+                                return new Observed<>(new Slot.Sealed<>(0), List.of(keys.apply(offset)));
+                            }
                             fences.ensureCreated(
                                     store, FenceKey.ofJournal(store.containerId(), epoch, placement.journalBucket()));
                             return new Observed<>(

@@ -1,0 +1,159 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.CLUSTER;
+import static io.epochstore.core.container.TestCluster.CONTAINER_ID;
+import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.simulation.SimulatedBuckets;
+import io.epochstore.core.tools.fsck.Fsck;
+import io.epochstore.core.tools.fsck.FsckOptions;
+import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The recovery from the loss of an added chunk bucket. */
+class LostChunkBucketTest {
+    @ParameterizedTest
+    @CsvSource({
+        "0, 0, true, false",
+        "0, 1, true, false",
+        "0, 6, true, false",
+        "1, 0, true, false",
+        "1, 1, true, false",
+        "1, 6, true, false",
+        "3, 0, true, false",
+        "3, 6, true, false",
+        "0, 1, false, false",
+        "0, 6, false, false",
+        "3, 6, false, false",
+        "1, 0, true, true",
+        "1, 1, true, true",
+        "1, 2, true, true",
+        "3, 1, true, true",
+        "3, 3, true, true"
+    })
+    void repairKeepsTheOtherBucketsAndReusesNoOffset(
+            int logBucketCount, int checkpointCount, boolean losesJournal, boolean collectsLog) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, logBucketCount);
+            int lostBucket = logBucketCount + 1;
+            String suffix = ".b" + lostBucket;
+            Container owner = cluster.openContainer("first");
+            Writer writer = cluster.createSegment(owner, "a");
+            Writer lastWriter = cluster.createSegment(owner, "b");
+            cluster.append(owner, writer.newAppend(1, "one"));
+            cluster.append(owner, lastWriter.newAppend(1, "first"));
+            cluster.await(owner.checkpointNow());
+            buckets.addChunkBucket();
+            int nodeCount = 0;
+            do {
+                owner.close();
+                owner = cluster.createContainer("owner" + nodeCount++, CONTAINER_ID);
+                cluster.sleepMillis(5000);
+                cluster.await(owner.open(TakeoverHint.NONE));
+            } while ((cluster.createInspector()
+                                    .getVersion()
+                                    .journal()
+                                    .placement()
+                                    .journalBucket()
+                            == lostBucket)
+                    != losesJournal);
+            for (int index = 0; index < checkpointCount; index++) {
+                cluster.append(owner, writer.newAppend(index + 2, "x"));
+                cluster.await(owner.checkpointNow());
+                cluster.await(owner.collectNow());
+            }
+            cluster.append(owner, lastWriter.newAppend(2, "last"));
+            if (collectsLog) {
+                cluster.await(owner.collectNow());
+            }
+            cluster.sleepMillis(1000);
+
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(suffix));
+            boolean keepsNames = !cluster.findKeys("c3/E1/table/").isEmpty();
+            CompletableFuture<Void> paused = denyBucketAndHoldCreates(cluster, suffix, "owner" + (nodeCount - 1));
+            CompletableFuture<Long> pending = cluster.startAppend(owner, lastWriter.newAppend(3, "paused"));
+            buckets.retireLostChunkBucket(lostBucket);
+            if (losesJournal) {
+                Container blocked = cluster.createContainer("blocked", CONTAINER_ID);
+                cluster.sleepMillis(5000);
+                var _ = blocked.open(TakeoverHint.NONE);
+                cluster.sleepMillis(10_000);
+                assertThat(blocked.getStatus().state()).isEqualTo(ContainerStatus.State.DAMAGED);
+                blocked.close();
+            }
+            cluster.repairContainer(buckets);
+            paused.complete(null);
+            cluster.sleepMillis(10_000);
+
+            // A repair fences nobody if the bucket held no object of the container.
+            boolean isAcknowledged = pending.state() == Future.State.SUCCESS;
+            assertThat(isAcknowledged && losesJournal).isFalse();
+            owner.close();
+            Container next = cluster.openContainer("next");
+            assertThat(cluster.readText(next, writer.segmentId(), 0, 3)).isEqualTo("one");
+            assertCompleteOrSealed(cluster, next, writer, 3 + checkpointCount);
+            assertCompleteOrSealed(cluster, next, lastWriter, isAcknowledged ? 15 : 9);
+            if (losesJournal) {
+                // No object shows how many checkpoints the journal had.
+                assertThat(cluster.await(next.getSegmentInfo(writer.segmentId()))
+                                .sealed())
+                        .isTrue();
+            }
+            if (keepsNames) {
+                assertThat(cluster.openStoredSegment("a").getSegment().segmentId())
+                        .isEqualTo(writer.segmentId());
+            }
+            if (!collectsLog && (logBucketCount > 0 || !losesJournal)) {
+                assertThat(cluster.readAll(next, lastWriter))
+                        .isEqualTo(isAcknowledged ? "firstlastpaused" : "firstlast");
+            }
+            Writer later = cluster.createSegment(next, "c");
+            assertThat(later.segmentId()).isGreaterThan(lastWriter.segmentId());
+            assertThat(cluster.append(next, later.newAppend(1, "new"))).isZero();
+            // The paused owner may have created a chunk after the repair.
+            cluster.await(next.auditNow(0));
+            assertThat(runFsck(cluster, buckets).problems()).isEmpty();
+        });
+    }
+
+    private static CompletableFuture<Void> denyBucketAndHoldCreates(TestCluster cluster, String suffix, String nodeId) {
+        var release = new CompletableFuture<Void>();
+        cluster.store.setFaultInjector(request -> {
+            if (request.operation() != StoreRequest.Operation.CREATE) {
+                return new StoreFault.None();
+            }
+            if (request.key().endsWith(suffix)) {
+                return TRANSIENT_FAILURE;
+            }
+            return request.clientName().equals(nodeId) ? new StoreFault.Hold(release) : new StoreFault.None();
+        });
+        return release;
+    }
+
+    private static void assertCompleteOrSealed(TestCluster cluster, Container container, Writer writer, long length) {
+        var row = cluster.await(container.getSegmentInfo(writer.segmentId()));
+        if (!row.sealed()) {
+            assertThat(row.length()).isEqualTo(length);
+        }
+    }
+
+    private static FsckReport runFsck(TestCluster cluster, SimulatedBuckets buckets) {
+        ObjectStore objects = cluster.store.connect("fsck", cluster.environment, cluster.allocator);
+        BucketDirectory directory = buckets.openDirectory(objects, cluster.environment);
+        cluster.sleepMillis(1000);
+        return new Fsck(objects, directory, CLUSTER, cluster.environment, FsckOptions.FULL).run();
+    }
+}
