@@ -6,12 +6,13 @@
 
 **Cause.** Their headers filled the takeover budget and its overdraft, and memory is granted in order of admission.
 
-**Fix.** Once the budget has granted nothing for 2 s, the waiting takeovers pass through a reserve, one at a time. One that exceeds it is abandoned, as
+**Fix.** Once no takeover has completed within the budget for 2 s, the waiting takeovers pass through a reserve, one at a time. One that exceeds it is abandoned, as
 after a crash, so that it cannot block the reserve. It queues again, and tries the reserve after twice the delay, up to 32 s.
 
 **Rejected.** Letting small takeovers pass does not suffice, since no memory may be free. Exempting them would add their headers, for any number of containers, to the heap bound.
 
 **Failed attempt.** One limit for headers and reads had to exceed a round of reads, and so let large logs in. `TakeoverMemoryTest` rejected that.
+The first version also took any grant for progress. Each use of the reserve admitted another takeover, so an independent model tester saw only one container open every 3 s.
 
 **Cost.** While the budget is stalled, the heap holds up to an eighth more headers (6 MiB by default), and one round of reads.
 Memory is finite, so a container whose headers exceed what is left of that still waits for a checkpoint, or for a move to another node.

@@ -8,9 +8,11 @@
   only if neither finds it, and otherwise retryable. The status names the object in both cases.
   A takeover that fails on an absence is verified in the same way, after it has released its memory, and so is the failure that blocks a publication.
   The key in a failure does not suffice there: it may be one of three copies, a lost slot that a seal has replaced, or a record whose loss follows from another
-  404. So `AbsenceTracker` records the keys whose latest answer was a 404. A takeover verifies all of them, and a read of a log chunk those of its copies.
+  404. So `AbsenceTracker` records the keys that got a 404. A takeover verifies all of them, and a read of a log chunk those of its copies.
 - **Failed attempt.** The first version reported the object as unavailable, a kind of refusal. Simulation seed 83 rejected that, since a message
   must state what the store answered. The object now remains missing for every caller, and only the error code differs.
+- **Regression.** The tracker first forgot a key after a successful GET. With intermittent 404s and concurrent readers, no copy was then listed, and an independent
+  model tester got `DATA_CORRUPTED`. Only a successful create now removes a key (`AbsenceTrackerTest`).
 - **Rejected.** A longer timeout delays the report of every real loss. A listing in the owner's `Rereader` would also run during a takeover,
   which reads tables through it. A 404 for the cluster record cannot tell a restarting store from an emptied bucket.
 - **Cost.** One listing per absent object every 10 s while requests need it, at most 4 at a time per container. A request waits up to 2 s for it.

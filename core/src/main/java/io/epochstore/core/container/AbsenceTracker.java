@@ -18,7 +18,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Remembers the most recent keys whose latest answer was a 404. Thread-safe.
+ * Remembers the most recent keys that got a 404. A later successful GET does not undo the failure that it caused. Thread-safe.
  *
  * <p>The key of a failure does not identify them: it may be one of several copies, a lost slot that a seal has replaced, or
  * a record whose loss follows from the absence of another object.
@@ -40,11 +40,12 @@ final class AbsenceTracker extends ForwardingObjectStore {
     /** Returns the absent copies of the log chunk {@code missingKey}, or any other key itself. */
     List<String> findAbsentCopies(String missingKey) {
         Optional<LogKey> slot = parseLogSlot(missingKey);
-        return slot.isEmpty()
-                ? List.of(missingKey)
+        List<String> copies = slot.isEmpty()
+                ? List.of()
                 : getAbsentKeys().stream()
                         .filter(key -> parseLogSlot(key).equals(slot))
                         .toList();
+        return copies.isEmpty() ? List.of(missingKey) : copies;
     }
 
     @Override
@@ -76,15 +77,14 @@ final class AbsenceTracker extends ForwardingObjectStore {
     }
 
     /** Only a successful create proves that an earlier 404 was correct. */
-    private void recordCreate(String key, CreateResult result) {
+    private synchronized void recordCreate(String key, CreateResult result) {
         if (result == CreateResult.CREATED) {
-            recordAnswer(key, /* isPresent= */ true);
+            absentKeys.remove(key);
         }
     }
 
     synchronized void recordAnswer(String key, boolean isPresent) {
         if (isPresent) {
-            absentKeys.remove(key);
             return;
         }
         absentKeys.addLast(key);

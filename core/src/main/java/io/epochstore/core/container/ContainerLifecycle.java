@@ -344,7 +344,7 @@ final class ContainerLifecycle {
     /** If damage stops {@code claim}, ordinary takeovers with {@code hint} follow. */
     private void serveAfter(CompletableFuture<EpochTransition.Claim> claim, TakeoverHint hint) {
         EpochTransition attempt = transition;
-        queuedCountAtClaim = queued.size();
+        queuedCountAtClaim = attempt.hasPrefetched() ? 0 : queued.size();
         requestReserveIfStalled(attempt);
         continueAfter(attempt.getScope().getTakeoverAccount().whenReserveExceeded(), _ -> {
             if (attempt.equals(transition)) {
@@ -374,10 +374,10 @@ final class ContainerLifecycle {
 
     /** Inherited logs that cannot checkpoint may hold all of the takeover budget indefinitely. */
     private void requestReserveIfStalled(EpochTransition attempt) {
-        long grantCount = node.takeoverBudget().getGrantCount();
+        long completedCount = node.takeoverBudget().getCompletedCount();
         executor.schedule(reserveDelay, () -> {
             if (phase != Phase.TERMINATED && attempt.equals(transition)) {
-                if (node.takeoverBudget().getGrantCount() == grantCount) {
+                if (node.takeoverBudget().getCompletedCount() == completedCount) {
                     attempt.getScope().getTakeoverAccount().requestReserve();
                 }
                 requestReserveIfStalled(attempt);

@@ -41,6 +41,7 @@ final class EpochTransition {
     private final Environment environment;
     private final Scheduler tasks;
     private final Takeover takeover;
+    private boolean hasPrefetched;
     private CompletableFuture<?> latestStep = CompletableFuture.completedFuture(null);
 
     /**
@@ -66,11 +67,17 @@ final class EpochTransition {
         takeover = scope.getTakeover();
     }
 
+    /** Returns whether a claim may reuse reads, also failed ones, from before its start. */
+    boolean hasPrefetched() {
+        return hasPrefetched;
+    }
+
     EpochScope getScope() {
         return scope;
     }
 
     CompletableFuture<Void> prefetchState(TakeoverHint hint) {
+        hasPrefetched = true;
         return forkStep("prefetch", () -> {
                     List<CompletableFuture<Void>> warmUps = new ArrayList<>();
                     takeover.prefetch(hint, journal -> warmUps.add(warmUpTables(journal)));

@@ -69,7 +69,7 @@ public final class TakeoverBudget {
     private @Nullable Account runningInReserve;
     private long reserveUsedBytes;
     private long reserveHeaderBytes;
-    private long grantCount;
+    private long completedCount;
     private @Nullable Account overdrawn;
     private long usedBytes;
     private long deferredBytes;
@@ -92,9 +92,9 @@ public final class TakeoverBudget {
         return new TakeoverUsage(usedBytes, queued.size());
     }
 
-    /** Returns the number of grants outside the reserve, which stays equal while the budget is stalled. */
-    public synchronized long getGrantCount() {
-        return grantCount;
+    /** Returns the number of takeovers that have ended outside the reserve, which stays equal while the budget is stalled. */
+    public synchronized long getCompletedCount() {
+        return completedCount;
     }
 
     /** Completes futures, so the caller must not hold the monitor. */
@@ -153,7 +153,6 @@ public final class TakeoverBudget {
         }
         Waiter waiter = account.waiters.remove();
         account.addCharge(waiter.bytes());
-        grantCount++;
         return waiter;
     }
 
@@ -269,7 +268,10 @@ public final class TakeoverBudget {
 
         /** Reports that no further step follows. The headers stay charged. */
         public void endTakeover() {
-            update(this::leaveReserve);
+            update(() -> {
+                completedCount += usesReserve ? 0 : 1;
+                leaveReserve();
+            });
         }
 
         private void enterReserveIfWaiting() {

@@ -268,6 +268,27 @@ class PersistentStoreFaultTest {
                 });
     }
 
+    @Test
+    void queryOutlastsWrongAbsencesDuringATakeoverWithoutAHint() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container first = cluster.openContainer("a");
+                    Writer writer = storeSegmentChunk(cluster, first, "x");
+                    hideFromGets(
+                            cluster,
+                            "c3/E1/journal/O" + (cluster.await(first.handOff()).journalOffset() - 1));
+                    Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+                    var takeover = second.open(TakeoverHint.NONE);
+                    cluster.sleepMillis(30_000);
+
+                    cluster.assertFailure(ErrorCode.UNAVAILABLE, second.getSegmentInfo(writer.segmentId()));
+                    cluster.clearFaults();
+                    cluster.await(takeover);
+                });
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"/epoch/", "/journal/", "/log/"})
     void requestsOutlastWrongAbsencesDuringATakeover(String keyPart) {

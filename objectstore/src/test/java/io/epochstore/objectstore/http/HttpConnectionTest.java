@@ -3,6 +3,7 @@ package io.epochstore.objectstore.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.runtime.SystemEnvironment;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -70,9 +71,21 @@ class HttpConnectionTest {
 
     /** The body has 4 MiB, which take 67 s at 500 kbit/s. */
     @ParameterizedTest
-    @CsvSource({"0, 2000, true", "2000000, 2000, true", "4000000, 2000, false", "0, 62500, false"})
+    @CsvSource({"0, 2000, true", "2000000, 2000, true", "4180000, 2000, false", "0, 62500, false"})
     void responseFailsOnlyIfItsRestWouldTakeFarLongerThanItsStart(
             int initialBytes, int bytesPerSecond, boolean failureExpected) {
+        assertThat(isRestarted(initialBytes, bytesPerSecond)).isEqualTo(failureExpected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3700000, 2000", "100000, 27000"})
+    void responseThatWouldOutlastARequestTimeoutIsRestarted(int initialBytes, int bytesPerSecond) {
+        boolean isRestarted = isRestarted(initialBytes, bytesPerSecond);
+        KnownBug.expectFailure(
+                "bug-slow-get-fails-read", () -> assertThat(isRestarted).isTrue());
+    }
+
+    private static boolean isRestarted(int initialBytes, int bytesPerSecond) {
         var download = new EmbeddedChannel(new HttpResponseDecoder());
         var nowNanos = new AtomicLong();
         CompletableFuture<FullHttpResponse> result = HttpConnection.attachTo(
@@ -92,13 +105,13 @@ class HttpConnectionTest {
             missingBytes -= length;
         }
 
-        assertThat(result.isCompletedExceptionally()).isEqualTo(failureExpected);
-        if (failureExpected) {
+        if (result.isCompletedExceptionally()) {
             assertThat(Duration.ofNanos(nowNanos.get())).isLessThanOrEqualTo(Duration.ofSeconds(20));
         } else {
             result.resultNow().release();
         }
         download.finishAndReleaseAll();
+        return result.isCompletedExceptionally();
     }
 
     @Test
