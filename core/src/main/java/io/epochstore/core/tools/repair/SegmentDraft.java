@@ -37,6 +37,7 @@ final class SegmentDraft {
     private @Nullable String name;
     private boolean nameLost;
     private boolean obsolete;
+    private boolean nameUnbound;
     private long assumedTruncatedBytes;
     private long creationToken;
     private SegmentRow.State state = SegmentRow.State.OPEN;
@@ -73,7 +74,7 @@ final class SegmentDraft {
     }
 
     boolean isDeleted() {
-        return state == SegmentRow.State.DELETED;
+        return state == SegmentRow.State.DELETED || nameUnbound;
     }
 
     /** Returns whether only obsolete table chunks describe the segment. They can outlive the tombstone of its deletion. */
@@ -125,6 +126,11 @@ final class SegmentDraft {
         state = SegmentRow.State.DELETED;
     }
 
+    /** Records that the tables bind no name to the segment. It is deleted, unless the live log shows that it is newer than they are. */
+    void markNameUnbound() {
+        nameUnbound = true;
+    }
+
     void raiseStartOffset(long offset) {
         startOffset = Math.max(startOffset, offset);
         raiseLength(offset);
@@ -163,6 +169,7 @@ final class SegmentDraft {
     /** Applies {@code section}. Every later section of the live log must follow. */
     void replaySection(SegmentOperations section) {
         obsolete = false;
+        nameUnbound = false;
         if (section.payloadLength() > 0) {
             raiseLength(section.startOffset());
             recordAppend(section.getEndOffset(), section.header().commitTimeMillis());

@@ -167,7 +167,7 @@ final class SurvivingRows {
                     && segment.findName()
                             .map(name -> isUnbound(name, segment.getId()))
                             .orElse(!segments.mayLackNames())) {
-                segment.markDeleted();
+                segment.markNameUnbound();
             }
         }
     }

@@ -18,10 +18,12 @@ import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +110,44 @@ class LostMetadataRepairTest {
 
             assertThat(repairLostTableAndRecords(fixture, tableKey, start).segmentsMayBeMissing())
                     .isTrue();
+        });
+    }
+
+    /** The owner crashes before it publishes the table chunk with the new segment's row. */
+    @Test
+    void segmentOfTheLiveLogIsNotTakenForDeletedBecauseTheTablesLackItsName() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Container container = fixture.owner.container();
+            long deletedId = cluster.await(container.createSegment("reused", RetentionPolicy.KEEP_ALL, 0))
+                    .segmentId();
+            fixture.appendText("aaa");
+            cluster.await(container.checkpointNow());
+            String tableKey =
+                    cluster.recoverVersion().journal().tables().getLast().key().format();
+            cluster.await(container.deleteSegment(deletedId));
+            cluster.await(container.checkpointNow());
+            long segmentId = cluster.await(container.createSegment("reused", RetentionPolicy.KEEP_ALL, 0))
+                    .segmentId();
+            LongSupplier tableCount = () -> cluster.getObjects().keySet().stream()
+                    .filter(key -> key.contains("/table/"))
+                    .count();
+            long publishedCount = tableCount.getAsLong();
+            cluster.store.setFaultInjector(
+                    request -> request.key().contains("/journal/") && tableCount.getAsLong() > publishedCount
+                            ? new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT)
+                            : new StoreFault.None());
+            var checkpoint = container.checkpointNow();
+            cluster.sleepMillis(1000);
+            assertThat(checkpoint).isNotDone();
+            fixture.owner.process().kill();
+            cluster.store.setFaultInjector(_ -> new StoreFault.None());
+            fixture.damageObject(tableKey, InjectedDamage.Kind.DELETE);
+
+            fixture.repairOnce();
+
+            assertThat(cluster.await(cluster.startServingNode().container().listSegments("reused", "", 10)))
+                    .extracting(SegmentInfo::segmentId)
+                    .containsExactly(segmentId);
         });
     }
 
