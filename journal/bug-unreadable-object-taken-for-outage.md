@@ -13,7 +13,8 @@
 - **Cost.** Each request for such a chunk takes about 20 s to fail. Each of up to 4 such chunks adds about 10 s and 32 GETs to a pass of `DamageMonitor`.
 - **Takeovers.** Records and log chunks are still retried without limit, since they decide fencing and commits. After 60 s in which the bucket was reachable, the status names the key.
   It does not count as damaged metadata, so failover continues.
-- **Tools.** `ToolObjectStore` repeats the bounded retries three times, each followed by one GET of another key with the same prefix. `fsck` then reports the object and continues.
+- **Tools.** `ToolObjectStore` repeats the bounded retries three times, each followed by eight GETs of an absent key that extends its key. `fsck` then reports the object and continues.
+  The first version probed the epoch's fence once, and an independent model tester got intact chunks reported by throttling only the segments' prefix.
   `repair` names it, says how to continue, and gives nothing up.
 - **Still open, without a test.** `export`, an owner's GETs of log chunks, and the tools' GETs in log buckets are unchanged. A first version included the latter, and
   `repairOmitsAFencedCopyBesideTwoSeals` failed, since a quorum handles an unanswered copy itself.

@@ -20,11 +20,6 @@ public record FenceKey(int containerId, long epoch, long offset, int bucket) imp
         return new FenceKey(copy.containerId(), copy.epoch(), 1, copy.bucket());
     }
 
-    /** Returns a key with the prefix and bucket of {@code key}, since a store can throttle or fail a single prefix. */
-    public static FenceKey ofOutageProbe(ChunkKey key) {
-        return ofJournal(key.containerId(), key.epoch(), key.bucket());
-    }
-
     @Override
     public FenceKey inBucket(int newBucket) {
         return new FenceKey(containerId, epoch, offset, newBucket);

@@ -4,7 +4,6 @@ import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
-import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
@@ -21,6 +20,7 @@ import java.util.function.Function;
 /** Tells an object whose GETs keep failing, as MinIO's do for a corrupt one, from an outage of its bucket. Thread-safe. */
 public final class ToolObjectStore extends ForwardingObjectStore {
     private static final int ROUND_COUNT = 3;
+    private static final int PROBE_COUNT = 8;
 
     private final BucketDirectory buckets;
     private final Function<CorruptObjectException, RuntimeException> toFailure;
@@ -68,14 +68,16 @@ public final class ToolObjectStore extends ForwardingObjectStore {
                 && !buckets.getRecord().listActive(BucketRecord.Role.LOG).isEmpty();
     }
 
-    /** Makes one attempt, so that a bucket which fails most requests does not pass. */
+    /** Reads an absent key that has every prefix of {@code key}. It does not retry, so that a throttled prefix does not pass. */
     private boolean isBucketReadable(String key) {
-        Optional<FenceKey> probe = ChunkKey.parse(key).map(FenceKey::ofOutageProbe);
+        if (ChunkKey.parse(key).isEmpty()) {
+            return false;
+        }
         try {
-            probe.ifPresent(probeKey -> {
-                var _ = buckets.getBucket(buckets.locate(key)).exists(probeKey.format());
-            });
-            return probe.isPresent();
+            for (int index = 0; index < PROBE_COUNT; index++) {
+                var _ = buckets.getBucket(buckets.locate(key)).exists(key + "-probe");
+            }
+            return true;
         } catch (ObjectStoreException outage) {
             return false;
         }

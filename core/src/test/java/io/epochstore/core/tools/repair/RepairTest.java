@@ -192,9 +192,13 @@ class RepairTest {
                     .containsExactly(key);
             assertThatThrownBy(cluster::runRepair).hasMessageContainingAll(key, "delete its key");
             assertThat(cluster.getObjects().keySet()).isEqualTo(storedKeys);
-            ObjectStore unreachable = failReads(objects, other -> other.startsWith("c3/"));
-            assertThatThrownBy(new Fsck(unreachable, RepairCluster.CLUSTER, cluster.environment, FsckOptions.FULL)::run)
-                    .isInstanceOf(ObjectStoreException.class);
+            for (String prefix : List.of("c3/", key.substring(0, key.lastIndexOf('/')))) {
+                ObjectStore unreachable = failReads(objects, other -> other.startsWith(prefix));
+                assertThatThrownBy(
+                                new Fsck(unreachable, RepairCluster.CLUSTER, cluster.environment, FsckOptions.FULL)
+                                        ::run)
+                        .isInstanceOf(ObjectStoreException.class);
+            }
         });
     }
 
