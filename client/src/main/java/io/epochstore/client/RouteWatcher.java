@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +33,19 @@ import org.jspecify.annotations.Nullable;
 final class RouteWatcher implements ClusterView {
     private static final int WATCH_COUNT = 2;
 
+    /** While no node answers, there is one further watch for this many candidates, so that all are tried within 9 s. */
+    private static final int CANDIDATES_PER_SEARCH_WATCH = 7;
+
     private final CallDispatcher dispatcher;
     private final EventLoop loop;
     private final List<String> bootstrapAddresses;
     private final Duration connectTimeout;
     private final ClusterOutage outage;
-    private final List<Watch> watches =
-            Stream.generate(Watch::new).limit(WATCH_COUNT).toList();
+
+    /** Those after the first {@link #WATCH_COUNT} are search watches, which end when any node answers. */
+    private final List<Watch> watches = new CopyOnWriteArrayList<>(
+            Stream.generate(Watch::new).limit(WATCH_COUNT).toList());
+
     private final Destination responsiveNode = new Destination();
     private final CompletableFuture<RoutingTable> firstTable = new CompletableFuture<>();
 
@@ -191,6 +198,22 @@ final class RouteWatcher implements ClusterView {
         watches.forEach(Watch::connectIfIdle);
     }
 
+    private void startSearchWatches() {
+        while (watches.size() < WATCH_COUNT + candidates.size() / CANDIDATES_PER_SEARCH_WATCH) {
+            var watch = new Watch();
+            watches.add(watch);
+            watch.connectIfIdle();
+        }
+    }
+
+    private void removeSurplusWatches(Watch responsiveWatch) {
+        for (int index = watches.size() - 1; watches.size() > WATCH_COUNT; index--) {
+            if (watches.get(index) != responsiveWatch) {
+                watches.remove(index).disconnect();
+            }
+        }
+    }
+
     private boolean isWatched(String address) {
         return watches.stream().anyMatch(watch -> address.equals(watch.address));
     }
@@ -256,6 +279,7 @@ final class RouteWatcher implements ClusterView {
             outage.recordUpdate();
             failuresSinceUpdate.clear();
             responsive = true;
+            removeSurplusWatches(this);
             stale = update.getStale();
             connectedAddresses.add(requireNonNull(address));
             denyingAddresses.remove(address);
@@ -294,7 +318,12 @@ final class RouteWatcher implements ClusterView {
         }
 
         private void recordTimeout(String silentAddress) {
-            timeout.recordTimeout();
+            if (watches.indexOf(this) < WATCH_COUNT) {
+                timeout.recordTimeout();
+            }
+            if (getResponsiveAddresses().isEmpty()) {
+                startSearchWatches();
+            }
             // A silent node may only be slow, and accept the credentials that others refuse.
             if (table != null) {
                 outage.recordFailure("no routing update from " + silentAddress);
