@@ -122,7 +122,7 @@ public final class NodeAssembly {
                 clusterId,
                 self.getNodeId(),
                 () -> coordinator.getView().assignment(),
-                platform.peerChannels()::openChannel);
+                platform.peerChannels()::openRelayChannel);
         var segmentService = new SegmentService(
                 router,
                 containers.getAppendBudget(),

@@ -13,10 +13,13 @@ import io.grpc.netty.NettyChannelBuilder;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Opens TCP channels on the node's event loops. */
 public final class NettyPeerChannelFactory implements PeerChannelFactory {
+    private static final long RELAY_KEEPALIVE_SECONDS = 10;
+
     private final EventLoopPool eventLoops;
     private final InetAddress bindAddress;
     private final ChannelCredentials credentials;
@@ -35,6 +38,18 @@ public final class NettyPeerChannelFactory implements PeerChannelFactory {
 
     @Override
     public ManagedChannel openChannel(String address) {
+        return configureChannel(address).build();
+    }
+
+    @Override
+    public ManagedChannel openRelayChannel(String address) {
+        return configureChannel(address)
+                .keepAliveTime(RELAY_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .keepAliveTimeout(RELAY_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+                .build();
+    }
+
+    private NettyChannelBuilder configureChannel(String address) {
         return NettyChannelBuilder.forTarget(NodeAddresses.toTarget(address), credentials)
                 .directExecutor()
                 .disableRetry()
@@ -47,8 +62,7 @@ public final class NettyPeerChannelFactory implements PeerChannelFactory {
                     }
                 })
                 .eventLoopGroup(eventLoops)
-                .channelFactory(EventLoopPool::createSocketChannel, InetSocketAddress.class)
-                .build();
+                .channelFactory(EventLoopPool::createSocketChannel, InetSocketAddress.class);
     }
 
     @Override
