@@ -66,6 +66,9 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Slow inbound link, and other late detections | [Open](bug-slow-inbound-link.md) | The slow link is reproduced in a test; no fix tried |
 | Move of a hot container stalls appends for 7 s | No bug | A missed latency target, within the bound of 30 s. Not traced |
 | One append of 51 s on an overloaded machine | Open | Not tried |
+| Many silent addresses delay a client's reconnection | [Fixed](bug-silent-addresses-delay-reconnection.md) | |
+| Relay keeps a silent connection to the owner | [Fixed](bug-relay-keeps-silent-connection.md) | |
+| Collector prints an uncaught `CancellationException` | [Fixed](bug-uncaught-cancellation-at-epoch-end.md) | Repeated only in a unit test |
 | Compaction repeats a PUT that times out | [Fixed](bug-compaction-repeats-timed-out-put.md) | |
 | Late clock keeps expired store credentials | [Fixed](bug-late-clock-keeps-credentials.md) | |
 | Two benchmark runs failed without compact object headers | Open | Not tried. The launcher sets that option |

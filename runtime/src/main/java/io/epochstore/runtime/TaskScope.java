@@ -20,6 +20,7 @@ public final class TaskScope implements Scheduler {
 
     private final Scheduler parent;
     private final Set<Wakeup> wakeups = new LinkedHashSet<>();
+    private volatile boolean cancellationExpected;
     private volatile boolean cancelled;
 
     public TaskScope(Scheduler parent) {
@@ -28,6 +29,13 @@ public final class TaskScope implements Scheduler {
 
     /** Wakes every blocked task with a {@link CancellationException}. Idempotent. */
     public void cancel() {
+        cancelAfter(() -> {});
+    }
+
+    /** Runs {@code closeResources}, which may already end tasks with a {@link CancellationException}, and then cancels. */
+    public void cancelAfter(Runnable closeResources) {
+        cancellationExpected = true;
+        closeResources.run();
         List<Wakeup> blocked;
         synchronized (wakeups) {
             cancelled = true;
@@ -68,7 +76,7 @@ public final class TaskScope implements Scheduler {
             try {
                 task.run();
             } catch (CancellationException exception) {
-                if (!cancelled) {
+                if (!cancellationExpected) {
                     throw exception;
                 }
             }

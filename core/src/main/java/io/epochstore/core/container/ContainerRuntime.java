@@ -113,7 +113,7 @@ public final class ContainerRuntime implements ContainerFactory {
 
     @Override
     public CompletableFuture<ListedEpoch> listHighestEpoch(int containerId, boolean restoreAccepted) {
-        var scope = new EpochScope(node, containerId, /* loadBytesPerSecond= */ 0);
+        EpochScope scope = createScope(containerId);
         Scheduler tasks = scope.getEnvironment().scheduler();
         var listing = new EpochListing(scope.getStore(), scope.getSessions()::getSession, tasks, restoreAccepted);
         CompletableFuture<ListedEpoch> result = tasks.fork(
@@ -121,6 +121,10 @@ public final class ContainerRuntime implements ContainerFactory {
                 .copy();
         Futures.addListener(result, scope::cancel);
         return result;
+    }
+
+    EpochScope createScope(int containerId) {
+        return new EpochScope(node, containerId, /* loadBytesPerSecond= */ 0);
     }
 
     @Override

@@ -136,8 +136,7 @@ final class EpochScope {
     }
 
     void cancel() {
-        sessions.close();
-        tasks.cancel();
+        tasks.cancelAfter(sessions::close);
         takeoverAccount.close();
     }
 }
