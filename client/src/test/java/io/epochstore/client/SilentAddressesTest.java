@@ -2,7 +2,7 @@ package io.epochstore.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.InetAddress;
+import com.google.common.net.InetAddresses;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ class SilentAddressesTest extends ScriptedClusterFixture {
         replacement.addMember(replacement);
         List<String> addresses = new ArrayList<>(List.of(nodeA.getAddress(), nodeB.getAddress()));
         for (int index = 0; index < SILENT_ADDRESS_COUNT; index++) {
-            var listener = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"));
+            var listener = new ServerSocket(0, 0, InetAddresses.forString("127.0.0.1"));
             silentListeners.add(listener);
             addresses.add("127.0.0.1:" + listener.getLocalPort());
         }
