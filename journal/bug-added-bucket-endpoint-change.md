@@ -5,4 +5,4 @@
 - **Cause:** the command allowed another URI only in an unaccepted copy.
 - **Fix:** `--take-over` allows it if the previous URI is unusable, the new one has the name and creation times in its owner record, and no node refuses a request for the store.
 - **Cost:** an outdated disk snapshot passes these checks, as it does [at the original's URI](bug-snapshot-at-original-endpoint.md).
-- **Test:** `BucketEditorTest.takeOverRecordsANewEndpointOfTheSameBucketIfThePreviousOneIsGone`.
+- **Test:** `BucketEditorTest.takeOverRecordsANewEndpointOfTheSameBucketIfThePreviousOneIsGone` and `newEndpointIsRefusedWhileANodeRuns`.

@@ -4,7 +4,7 @@
 - **Symptom.** For about 2 s after `repair` had succeeded, reads and audits failed with `DATA_CORRUPTED`, which clients do not retry.
 - **Cause.** A `DAMAGED` container answered with the failure of its previous takeover. The simulation accepted any earlier fault as the explanation.
 - **Fix.** A request that would get a permanent error waits for a takeover that starts after it, and gets that one's result. Retryable errors and handoffs do not wait.
-  A takeover that follows a prefetch does not count, since it reuses earlier reads. The simulation found that.
+  A takeover that follows a prefetch does not count, since it [reuses earlier reads](bug-claim-reuses-failed-prefetch.md). The simulation found that.
 - **Rejected.** A wait in `repair` would not cover an object that an operator puts back.
 - **Cost.** A request to a container with lasting damage fails after 1 to 4 s if the object is corrupt, and after 4 to 12 s if it is lost, instead of at once.
 - **Tests.** `DamagedObjectTest.requestsDirectlyAfterARestoreSucceed`. `DamageIsContained` now requires that the node has not run undisturbed between the fault

@@ -13,3 +13,4 @@
   saturated link; continuing at the received offset would not, but was not built. `HttpConnectionTest.responseThatWouldOutlastARequestTimeoutIsRestarted` is an expected failure.
 - **Tests.** `HttpConnectionTest.responseFailsOnlyIfItsRestWouldTakeFarLongerThanItsStart` and `HttpTransportTest.slowResponseFailsOnceAndItsRepetitionMayTakeAnyTime`.
   They replace a simulated GET that was silent for 2 minutes. The simulated store has no transport, whose stall timeout ends such a GET.
+  `SlowResponseTest` bounds a container's whole read at 30 s, through the transport and in real time.

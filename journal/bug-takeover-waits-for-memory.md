@@ -12,7 +12,7 @@ after a crash, so that it cannot block the reserve. It queues again, and tries t
 **Rejected.** Letting small takeovers pass does not suffice, since no memory may be free. Exempting them would add their headers, for any number of containers, to the heap bound.
 
 **Failed attempt.** One limit for headers and reads had to exceed a round of reads, and so let large logs in. `TakeoverMemoryTest` rejected that.
-The first version also took any grant for progress. Each use of the reserve admitted another takeover, so an independent model tester saw only one container open every 3 s.
+The first version also [took any grant for progress](bug-admissions-postpone-reserve.md). Each use of the reserve admitted another takeover, so an independent model tester saw only one container open every 3 s.
 
 **Cost.** While the budget is stalled, the heap holds up to an eighth more headers (6 MiB by default), and one round of reads.
 Memory is finite, so a container whose headers exceed what is left of that still waits for a checkpoint, or for a move to another node.

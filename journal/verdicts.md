@@ -34,6 +34,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Lookup by time skips appends | [Fixed](bug-late-commit-dated-early.md) | |
 | `FindOffset` as an end bound omits records | No bug | It rounds down, as documented. An upper bound is a missing feature |
 | Inexact damage status | [Open](bug-damage-status-is-inexact.md) | Reproduced in a test for a new epoch; no fix tried |
+| A request failed on damage that only an earlier prefetch had read | [Fixed](bug-claim-reuses-failed-prefetch.md) | |
 | `gc status` omits deleted bytes in shared packs | [Fixed](bug-gc-status-omits-packed-bytes.md) | Open for the truncated part of an extent |
 | False critical alert, and a killed node missing from the status | Fixed | [The alert](bug-alert-for-unscraped-node.md), and [the status page](bug-killed-node-leaves-status-page.md) |
 | One lookup by time differed between two old commits | Open | Not tried; its seed is unknown. It skipped nothing |
@@ -41,6 +42,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Starting node exits on temporary store errors | [Fixed](bug-starting-node-exits.md) | |
 | Heap with all budgets full | Open | Not tried. [One table merge](bug-many-names-exhaust-heap.md) that exhausted it is fixed |
 | Takeovers wait for memory without a bound | [Fixed](bug-takeover-waits-for-memory.md) | For logs that fit a reserve; larger ones need memory that the node lacks |
+| The takeover reserve opened one container every 3 s | [Fixed](bug-admissions-postpone-reserve.md) | |
 | Surviving 0.1.0 process blocks containers | [Fixed](bug-old-node-blocks-containers.md) | |
 | Calls exceed 30 s after a restart of all nodes | [Partly open](bug-restart-delays-add-up.md) | Each paused node costs 7 s instead of 12 s. The slow calls after successive crashes spanned two restarts of all nodes |
 | One damaged table block stops all mutations of a container | [Open](bug-damaged-block-stops-mutations.md) | Appending without the counters only postponed it, and is unsafe |
@@ -93,8 +95,10 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | `repair` ignores an unreferenced copy after a restore | [Fixed](bug-repair-ignores-unreferenced-copies.md) | |
 | A backup that overlapped `bucket add` or `replace` could not be restored | [Fixed](bug-bucket-change-during-backup.md) | |
 | The loss of an added chunk bucket had no recovery | [Fixed](bug-lost-chunk-bucket.md) | |
+| A chunk bucket that has lost only its identity must be restored or given up whole | [Open](bug-chunk-bucket-without-identity.md) | Reproduced in a test; no fix tried |
 | An added bucket's endpoint could not change | [Fixed](bug-added-bucket-endpoint-change.md) | |
 | An owner that left a lost log bucket discarded the last copy of its log | [Fixed](bug-renewal-discards-lost-log.md) | |
+| A 403 from the only log bucket discards the owner's copy of the log | [Open](bug-rejected-log-put-discards-log.md) | Reproduced in a test; no fix tried |
 | A restore of one bucket drops a whole epoch | [Fixed](bug-restore-drops-collected-epoch.md) | [Unless](bug-restore-discards-epoch-silently.md) its journal was partly copied, or none of its chunks survives |
 | After a restore, the audit deletes an earlier epoch's only copy | [Fixed](bug-audit-deletes-earlier-epoch-copy.md) | |
 | `repair` restores discarded bytes after the loss of a table chunk | [Fixed](bug-repair-restores-discarded-bytes.md) | Unless a repair preceded the acceptance, or the restored journal is lost |

@@ -218,6 +218,29 @@ class BucketEditorTest {
         });
     }
 
+    @Test
+    void newEndpointIsRefusedWhileANodeRuns() {
+        runScenario(1, fixture -> {
+            BucketRecord expected = fixture.editor.changeBuckets(Role.CHUNK, List.of("added@old"), List.of());
+            fixture.snapshotBucket("added@old", "added@new");
+            fixture.setFailing("added@old", true);
+            var ensembles = new EnsembleRecords(fixture.openBucket("format0"), fixture.cluster.clusterId());
+            var grant = new EnsembleRecord(1, /* granted= */ true, "node");
+            ensembles.createIfAbsent(1, grant);
+            var _ = fixture.scheduler.forkAction("node", () -> {
+                while (ensembles.readRecord(2).isEmpty()) {
+                    fixture.scheduler.sleep(Duration.ofSeconds(2));
+                }
+                ensembles.createIfAbsent(3, grant);
+            });
+
+            assertThatThrownBy(() -> fixture.editor.relocateBucket(1, "added@new", true, () -> {}))
+                    .hasMessageContaining("stop all of them first");
+
+            assertThat(fixture.editor.readRecord()).isEqualTo(expected);
+        });
+    }
+
     private static void assertRefused(
             BucketFixture fixture, Role role, List<String> uris, List<Integer> retiringIndexes, String reason) {
         assertThatThrownBy(() -> fixture.editor.changeBuckets(role, uris, retiringIndexes))

@@ -129,14 +129,7 @@ class BlockedContainerTest {
             CompletableFuture<Void> release = cluster.holdCreates("b", "/pack/");
             List<CompletableFuture<ContainerStatus>> largeTakeovers = new ArrayList<>();
             for (int containerId = 0; containerId < CONTAINER_ID; containerId++) {
-                Container owner = cluster.createContainer("a", containerId);
-                cluster.await(owner.open(TakeoverHint.NONE));
-                TestCluster.Writer writer = cluster.createSegment(owner, "truck");
-                LongStream.rangeClosed(1, 5000)
-                        .mapToObj(sequence -> cluster.startAppend(owner, writer.newAppend(sequence, "x")))
-                        .toList()
-                        .forEach(cluster::await);
-                owner.close();
+                writeLog(cluster, containerId, /* appendCount= */ 5000);
                 largeTakeovers.add(cluster.createContainer("b", containerId).open(TakeoverHint.NONE));
             }
             cluster.sleepMillis(5000);
@@ -160,6 +153,49 @@ class BlockedContainerTest {
             release.complete(null);
             largeTakeovers.forEach(cluster::await);
         });
+    }
+
+    /** The budget admits a takeover but cannot grant its log reads, so each entry into the reserve admits another. */
+    @Test
+    void admissionsDoNotPostponeTheReserve() {
+        ContainerConfig config = ContainerConfig.DEFAULT.withMemory(new MemorySettings(
+                1 << 30, 1 << 28, 1 << 24, 1 << 24, 1 << 24, 1 << 20, 1 << 20, 1 << 24, /* takeoverBytes= */ 270_000));
+        runScenario(config, 1, cluster -> {
+            cluster.containerCount = CONTAINER_COUNT;
+            writeLog(cluster, 0, /* appendCount= */ 10_000);
+            IntStream.range(1, CONTAINER_COUNT)
+                    .forEach(containerId -> writeLog(cluster, containerId, /* appendCount= */ 0));
+            CompletableFuture<Void> release = cluster.holdCreates("b", "/pack/");
+            CompletableFuture<ContainerStatus> largeTakeover =
+                    cluster.createContainer("b", 0).open(TakeoverHint.NONE);
+            List<CompletableFuture<ContainerStatus>> takeovers = new ArrayList<>();
+            for (int containerId = 1; containerId < CONTAINER_COUNT; containerId++) {
+                // The reserve timers must expire in the order of admission.
+                cluster.sleepMillis(1);
+                takeovers.add(cluster.createContainer("b", containerId).open(TakeoverHint.NONE));
+            }
+            cluster.await(largeTakeover);
+            cluster.sleepMillis(1900);
+            assertThat(takeovers).as("takeovers before the reserve delay").noneMatch(CompletableFuture::isDone);
+
+            // A takeover needs about 0.5 s. One for each reserve delay of 2 s would take over 60 s.
+            cluster.sleepMillis(25_000);
+
+            assertThat(takeovers).allSatisfy(takeover -> assertThat(takeover).isCompleted());
+            release.complete(null);
+        });
+    }
+
+    /** Leaves an epoch whose live log has one segment and {@code appendCount} appends. */
+    private static void writeLog(TestCluster cluster, int containerId, int appendCount) {
+        Container owner = cluster.createContainer("a", containerId);
+        cluster.await(owner.open(TakeoverHint.NONE));
+        TestCluster.Writer writer = cluster.createSegment(owner, "truck");
+        LongStream.rangeClosed(1, appendCount)
+                .mapToObj(sequence -> cluster.startAppend(owner, writer.newAppend(sequence, "x")))
+                .toList()
+                .forEach(cluster::await);
+        owner.close();
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.epochstore.core.container;
 
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
@@ -86,6 +87,30 @@ class DamagedObjectTest {
 
             assertThat(cluster.await(query).segmentId()).isEqualTo(writer.segmentId());
             assertThat(cluster.await(append)).isOne();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log", "journal"})
+    void queryAfterARestoreSucceedsInSpiteOfAFailedPrefetch(String kind) {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.await(first.checkpointNow());
+            cluster.append(first, writer.newAppend(1, "x"));
+            TakeoverHint end = cluster.await(first.handOff());
+            String key = "c3/E1/" + kind + "/O" + ((kind.equals("log") ? end.logOffset() : end.journalOffset()) - 1);
+            byte[] content = cluster.getObjects().put(key, new byte[100]);
+            Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
+            assertThatThrownBy(() -> cluster.await(second.prefetch(end)))
+                    .isInstanceOf(CorruptObjectException.class)
+                    .hasMessageContaining(key);
+
+            cluster.getObjects().put(key, content);
+            var query = second.getSegmentInfo("truck");
+            var _ = second.open(end);
+
+            assertThat(cluster.await(query).length()).isOne();
         });
     }
 

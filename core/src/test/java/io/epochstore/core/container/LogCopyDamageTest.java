@@ -23,6 +23,8 @@ import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.core.tools.inspect.StoredSegment;
+import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.io.ByteArrayOutputStream;
@@ -350,6 +352,37 @@ class LogCopyDamageTest {
             assertThat(cluster.append(owner, writer.newAppend(2, "two"))).isEqualTo(3);
             owner.close();
             assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("onetwo");
+        });
+    }
+
+    @Test
+    void ownerKeepsItsLogIfItsLostLogBucketRejectsAPut() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 1);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.await(owner.checkpointNow());
+            cluster.append(owner, writer.newAppend(1, "one"));
+            buckets.loseBucket(1);
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+            cluster.injectFault(
+                    request -> request.operation() == StoreRequest.Operation.CREATE
+                            && request.key().endsWith(".b1"),
+                    REJECTION);
+            var _ = cluster.startAppend(owner, writer.newAppend(2, "two"));
+            cluster.sleepMillis(1000);
+
+            buckets.replaceLostBucket();
+            cluster.sleepMillis(30_000);
+            if (owner.getTermination().isDone()) {
+                cluster.assertFailedWith(owner, ObjectStoreException.class);
+            }
+            owner.close();
+            cluster.repairContainer(buckets);
+
+            String text = cluster.readAll(cluster.openContainer("next"), writer);
+            KnownBug.expectFailure(
+                    "bug-rejected-log-put-discards-log", () -> assertThat(text).startsWith("one"));
         });
     }
 

@@ -15,11 +15,13 @@ import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -126,6 +128,37 @@ class LostChunkBucketTest {
             // The paused owner may have created a chunk after the repair.
             cluster.await(next.auditNow(0));
             assertThat(runFsck(cluster, buckets).problems()).isEmpty();
+        });
+    }
+
+    @Test
+    void repairKeepsTheIntactChunksOfABucketThatLostOnlyItsIdentity() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.await(owner.checkpointNow());
+            buckets.addChunkBucket();
+            cluster.sleepMillis(60_000);
+            int appendCount = 0;
+            do {
+                cluster.append(owner, writer.newAppend(++appendCount, "x"));
+                cluster.await(owner.checkpointNow());
+            } while (cluster.findKeys("/pack/").stream().noneMatch(key -> key.endsWith(".b1")));
+            cluster.await(owner.collectNow());
+            String expectedText = "x".repeat(appendCount);
+            assertThat(cluster.readAll(owner, writer)).isEqualTo(expectedText);
+            owner.close();
+
+            buckets.retireLostChunkBucket(1);
+            cluster.repairContainer(buckets);
+
+            Container next = cluster.openContainer("next");
+            CompletableFuture<String> read =
+                    cluster.environment.scheduler().fork("read", () -> cluster.readAll(next, writer));
+            cluster.sleepMillis(30_000);
+            KnownBug.expectFailure(
+                    "bug-chunk-bucket-without-identity", () -> assertThat(read).isCompletedWithValue(expectedText));
         });
     }
 
