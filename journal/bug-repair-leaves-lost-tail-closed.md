@@ -1,4 +1,4 @@
-# After the loss of a few last journal records, a repaired container stayed closed
+# After the loss of a few last journal records, a repaired container stayed closed (partly open)
 
 - **Found by** an independent model tester of [the fix for a lost journal tail](bug-repair-discards-lost-journal-tail.md).
 - **Symptom.** The store lost the last 3 to 5 journal records. `repair` exited with 0, and 2 of 31 containers kept answering `DATA_CORRUPTED`.
@@ -11,3 +11,4 @@
 - **Limits.** If no object shows any damage, `repair` still does nothing without the journal key that the node reports. An epoch from before format 5 can still need a second `repair --object`.
 - **Cost.** Two rows in each checkpoint, and format 5. If the table chunk with the counters is lost while the live log is empty and an uncollected chunk repeats them, all segments are sealed.
 - **Tests.** In `LostTailTest`: `containerServesAfterTheRepairOfALostJournalTailWithoutMarkers` and `repairKeepsTheBytesOfACheckpointWhoseRecordsAreLostWithoutATrace`.
+  `repairWithoutAReportedKeyUsesTheCheckpointsOfAShortLostJournalTail` is an expected failure for the seals. No test shows the leaked tables or restored segments after longer runs.

@@ -1,4 +1,4 @@
-# `repair` restored the bytes of a discarded history
+# `repair` restored the bytes of a discarded history (partly open)
 
 - **Found by** the model author of [the fix for unreferenced copies](bug-repair-ignores-unreferenced-copies.md), and reproduced in a simulated test.
 - **Symptom.** A store was restored from backups of different ages, and a table chunk was lost before the audit. An independent model tester showed that a later loss sufficed,
@@ -14,4 +14,5 @@
 - **Limits.** The journal is unavailable if an earlier build accepted the restore, if a repair preceded the acceptance, or if the store loses one of its records.
 - **Cost.** Each accepted restore keeps up to 4,096 journal records of each container for good.
 - **Tests.** In `RestoredStoreRepairTest`: `lossOfTheTablesBeforeAnAuditRestoresNoDiscardedBytes`, `lossOfTheTablesAfterAnAuditRestoresNoDiscardedBytes` and
-  `discardedCompactionReplacesPacksWhoseRowsAreLost`. The mutant `collect-restored-journal`.
+  `discardedCompactionReplacesPacksWhoseRowsAreLost`. `model/restored_chunks.pml`, and the mutant `collect-restored-journal`.
+  `lossOfTheTablesAndTheRestoredJournalRestoresNoDiscardedBytes` is an expected failure.

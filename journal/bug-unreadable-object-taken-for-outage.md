@@ -1,4 +1,4 @@
-# An object that the store could not read was taken for an outage
+# An object that the store could not read was taken for an outage (partly open)
 
 - **Found by** independent model testers of the core and of the operator's tools.
 - **Symptom.** MinIO answers 503, or cuts the body, for an object that has failed its own checksum. Requests that needed the object waited without end, no status named it, and `fsck`, `repair` and `export` fail.
@@ -13,11 +13,12 @@
 - **Cost.** Each request for such a chunk takes about 20 s to fail. Each of up to 4 such chunks adds about 10 s and 32 GETs to a pass of `DamageMonitor`.
 - **Takeovers.** Records and log chunks are still retried without limit, since they decide fencing and commits. After 60 s in which the bucket was reachable, the status names the key.
   It does not count as damaged metadata, so failover continues.
-- **Tools.** `ToolObjectStore` repeats the bounded retries three times, each followed by eight GETs of an absent key that extends its key. `fsck` then reports the object and continues.
+- **Tools.** `ToolObjectStore` repeats the bounded retries three times, each followed by eight GETs of an absent key that extends its key. `fsck` then reports the object and continues, and `export` names it.
   The first version probed the epoch's fence once, and an independent model tester got intact chunks reported by throttling only the segments' prefix.
   `repair` names it, says how to continue, and gives nothing up.
-- **Still open, without a test.** `export`, an owner's GETs of log chunks, and the tools' GETs in log buckets are unchanged. A first version included the latter, and
+- **Still open.** An owner's GETs of log chunks and the tools' GETs in log buckets are unchanged. A first version included the latter, and
   `repairOmitsAFencedCopyBesideTwoSeals` failed, since a quorum handles an unanswered copy itself.
 - **Tests.** In `PersistentStoreFaultTest`: `objectWhoseGetsAlwaysFailIsReportedAsDamaged`, `compactionKeepsAPackWhoseGetsAlwaysFail`,
   `objectStaysReportedWhileOnlyGetsOfItsStartFail`, `outageOfAllGetsIsNotReportedAsDamage`, and `journalRecordWhoseGetsAlwaysFailIsReportedAsDamaged`.
-  `RepairTest.toolsNameAnObjectWhoseGetsAlwaysFail`.
+  In `RepairTest`: `toolsNameAnObjectWhoseGetsAlwaysFail` and `exportNamesAnObjectWhoseGetsAlwaysFail`.
+  `PersistentStoreFaultTest.inheritedLogChunkWhoseGetsAlwaysFailIsReportedAsDamaged` and `LogCopyRepairTest.fsckNamesALogCopyWhoseGetsAlwaysFail` are expected failures.

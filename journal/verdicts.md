@@ -101,12 +101,15 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A 403 from the only log bucket discards the owner's copy of the log | [Open](bug-rejected-log-put-discards-log.md) | Reproduced in a test; no fix tried |
 | A restore of one bucket drops a whole epoch | [Fixed](bug-restore-drops-collected-epoch.md) | [Unless](bug-restore-discards-epoch-silently.md) its journal was partly copied, or none of its chunks survives |
 | After a restore, the audit deletes an earlier epoch's only copy | [Fixed](bug-audit-deletes-earlier-epoch-copy.md) | |
-| `repair` restores discarded bytes after the loss of a table chunk | [Fixed](bug-repair-restores-discarded-bytes.md) | Unless a repair preceded the acceptance, or the restored journal is lost |
+| `repair` restores discarded bytes after the loss of a table chunk | [Partly open](bug-repair-restores-discarded-bytes.md) | Open if a repair preceded the acceptance, or the restored journal is lost. The latter is reproduced in a test |
+| `repair` ignores a discarded compaction's only copy | [Fixed](bug-repair-ignores-discarded-compaction.md) | For the restored epoch and its successor |
+| `repair` uses a chunk that followed another restore | [Fixed](bug-repair-uses-chunk-of-another-restore.md) | |
+| The collector misses a restore | [Fixed](bug-collector-misses-restore.md) | |
 | `repair` discards the checkpoints of a lost journal tail | [Fixed](bug-repair-discards-lost-journal-tail.md) | If a marker or `--object` shows the loss. Seals all segments if no log chunk survives |
-| A container stays closed after the repair of a short lost journal tail | [Fixed](bug-repair-leaves-lost-tail-closed.md) | For epochs of format 5 |
+| A container stays closed after the repair of a short lost journal tail | [Partly open](bug-repair-leaves-lost-tail-closed.md) | Fixed for epochs of format 5. Without `--object`, the repair can do nothing, or seal the segments |
 | `repair` releases a permanent journal slot | [Fixed](bug-repair-frees-first-journal-slot.md) | |
 | RSS can exceed the memory size | Open | Not tried |
-| Takeover bound excludes retries and waits | Open | Not tried, except for memory and bucket outages, above |
+| Takeover bound excludes retries and waits | [Open](bug-concurrent-takeovers-exceed-bound.md) | Reproduced in a test for many takeovers at once |
 | Append outlasts its request timeout | [Partly open](bug-request-outlasts-timeout.md) | Fixed after a read error on the node. Reproduced in tests behind a full window, and for a read |
 | Resumed client fences healthy writers | No bug | Opening a writer id fences its previous holder, as documented |
 | Fallback to gRPC is silent and permanent | No bug | It costs only speed. A metric is a missing feature |

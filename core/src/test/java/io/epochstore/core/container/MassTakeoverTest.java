@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.runtime.Parallel;
+import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +38,33 @@ class MassTakeoverTest {
                     assertThat(cluster.findKeys("/pack/")).hasSizeBetween(minPackCount, maxPackCount);
                     cluster.sleepMillis(CheckpointSettings.DEFAULT.maxDelay().toMillis());
                     assertThat(cluster.findKeys("/pack/")).hasSize(containerCount);
+                });
+    }
+
+    @Test
+    void concurrentTakeoversStayWithinTheBoundOfOne() {
+        int containerCount = 320;
+        int maxRoundTrips = 33;
+        Duration roundTripTime = Duration.ofMillis(30);
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    cluster.containerCount = containerCount;
+                    openContainers(cluster, "a", containerCount, container -> {
+                        cluster.createSegment(container, "truck");
+                        container.close();
+                    });
+                    cluster.store.setLatencyModel(_ -> roundTripTime);
+                    Duration startTime = cluster.simulation.getElapsedTime();
+
+                    openContainers(cluster, "b", containerCount, _ -> {});
+
+                    long roundTripCount =
+                            cluster.simulation.getElapsedTime().minus(startTime).dividedBy(roundTripTime);
+                    KnownBug.expectFailure(
+                            "bug-concurrent-takeovers-exceed-bound",
+                            () -> assertThat(roundTripCount).isLessThanOrEqualTo(maxRoundTrips));
                 });
     }
 

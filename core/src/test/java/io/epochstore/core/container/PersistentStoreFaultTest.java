@@ -19,6 +19,7 @@ import io.epochstore.simulator.StoreRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +53,32 @@ class PersistentStoreFaultTest {
                     assertThat(cluster.readAll(container, writer)).isEqualTo("x" + "y".repeat(10));
                     cluster.sleepMillis(10_000);
                     assertThat(container.getStatus().damage().objects()).isEmpty();
+                });
+    }
+
+    @Test
+    void inheritedLogChunkWhoseGetsAlwaysFailIsReportedAsDamaged() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container owner = cluster.openContainer("owner");
+                    Writer writer = cluster.createSegment(owner, "a");
+                    cluster.append(owner, writer.newAppend(1, "x".repeat(1 << 20)));
+                    owner.close();
+                    List<String> keys = cluster.findKeys("/E1/log/");
+                    Container next = cluster.openContainer("next");
+                    cluster.injectFault(request -> keys.contains(request.key()), TestCluster.TRANSIENT_FAILURE);
+                    CompletableFuture<String> read = startRead(cluster, next, writer);
+                    cluster.sleepMillis(300_000);
+                    Damage damage = next.getStatus().damage();
+                    assertThat(read.state()).isNotEqualTo(Future.State.SUCCESS);
+                    cluster.clearFaults();
+                    cluster.sleepMillis(60_000);
+
+                    KnownBug.expectFailure(
+                            "bug-unreadable-object-taken-for-outage",
+                            () -> assertThat(damage.objects()).isNotEmpty());
                 });
     }
 

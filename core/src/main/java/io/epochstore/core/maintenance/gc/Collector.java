@@ -236,8 +236,8 @@ public final class Collector {
         boolean hasMoreRows = batch.rows().size() == maxRows;
         boolean overdue = backlog.oldestMarkTimeMillis() < context.getTimeMillis() - PROMOTION_AGE.toMillis();
         RequestClass requestClass = overdue ? RequestClass.PROMOTED : RequestClass.MAINTENANCE;
-        SlotInspector.Result inspection = requestClass.call(() -> inspector.inspectKeys(
-                batch.listKeys(), batch.version().journal().epoch()));
+        SlotInspector.Result inspection = requestClass.call(
+                () -> inspector.inspectKeys(batch.listKeys(), batch.version().journal()));
         if (inspector.hasFoundRestore() && !restoredMarksQuarantined) {
             // The marks of the slots stay until this is complete, so that a successor continues it.
             restoredMarksQuarantined = quarantineRestoredMarks(maxRows);

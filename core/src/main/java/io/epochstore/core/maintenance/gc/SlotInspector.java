@@ -6,10 +6,13 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.log.CancellableStore;
@@ -31,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /**
  * Reads each marked slot above the sealed end of an earlier epoch before its deletion. It is normally absent or a fenced
@@ -70,13 +74,30 @@ final class SlotInspector {
         this.context = context;
     }
 
-    Result inspectKeys(List<ChunkKey> keys, long ownEpoch) {
+    Result inspectKeys(List<ChunkKey> keys, JournalState journal) {
         List<SystemChunkKey> slots = keys.stream()
-                .filter(key -> key.epoch() < ownEpoch)
+                .filter(key -> key.epoch() < journal.epoch())
                 .flatMap(key -> LossProof.asSlot(key).stream())
                 .toList();
+        List<ChunkKey> dataChunks = keys.stream()
+                .filter(key -> key instanceof PackKey || key instanceof SegmentChunkKey)
+                .toList();
+        // Any earlier epoch with a marked slot may be a restored one, even if this batch omits its slots.
+        long minDataEpoch = dataChunks.stream().mapToLong(ChunkKey::epoch).min().orElse(journal.epoch());
+        List<Long> epochs = Stream.concat(
+                        slots.stream(),
+                        journal.garbage().stream()
+                                .flatMap(range -> LossProof.asSlot(range.firstKey()).stream())
+                                .filter(slot -> slot.epoch() >= minDataEpoch && slot.epoch() < journal.epoch()))
+                .map(ChunkKey::epoch)
+                .distinct()
+                .toList();
+        Map<Long, List<SystemChunkKey>> ends = readWithTimeout(epochs, this::readEnds);
+        long lastUnreadEpoch =
+                epochs.stream().filter(epoch -> !ends.containsKey(epoch)).reduce(0L, Math::max);
         Set<ChunkKey> unreadKeys = new HashSet<>();
-        Map<ChunkKey, InspectedSlot> inspected = readSlotsAboveEnds(slots, unreadKeys);
+        dataChunks.stream().filter(key -> key.epoch() <= lastUnreadEpoch).forEach(unreadKeys::add);
+        Map<ChunkKey, InspectedSlot> inspected = readSlotsAboveEnds(slots, ends, unreadKeys);
         Map<SystemChunkKey, LossProof> proofsByEnd = new HashMap<>();
         inspected.forEach((key, slot) -> LossProof.find(slot.end(), (SystemChunkKey) key, slot.content())
                 .ifPresent(proof -> proofsByEnd.put(slot.end(), proof)));
@@ -108,9 +129,8 @@ final class SlotInspector {
     }
 
     /** Adds to {@code unreadKeys} the slots whose content, or whose epoch's end, the store did not return. */
-    private Map<ChunkKey, InspectedSlot> readSlotsAboveEnds(List<SystemChunkKey> slots, Set<ChunkKey> unreadKeys) {
-        Map<Long, List<SystemChunkKey>> ends =
-                readWithTimeout(slots.stream().map(ChunkKey::epoch).distinct().toList(), this::readEnds);
+    private Map<ChunkKey, InspectedSlot> readSlotsAboveEnds(
+            List<SystemChunkKey> slots, Map<Long, List<SystemChunkKey>> ends, Set<ChunkKey> unreadKeys) {
         Map<SystemChunkKey, SystemChunkKey> endsBySlot = new LinkedHashMap<>();
         for (SystemChunkKey slot : slots) {
             ends.getOrDefault(slot.epoch(), List.of()).stream()

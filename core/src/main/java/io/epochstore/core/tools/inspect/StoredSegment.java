@@ -50,10 +50,13 @@ public final class StoredSegment {
      * @throws ContainerException if there is no such segment
      */
     public StoredSegment(ContainerStore store, Environment environment, String name) {
-        inspector = new ContainerInspector(store, environment, new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES));
+        ContainerStore toolStore =
+                store.withObjects(new ToolObjectStore(store.objects(), store.buckets(), damage -> damage));
+        inspector =
+                new ContainerInspector(toolStore, environment, new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES));
         inspector.verifyEndsByListing();
         scheduler = environment.scheduler();
-        reader = new RangeReader(store, scheduler);
+        reader = new RangeReader(toolStore, scheduler);
         segment = inspector
                 .runQuery(version -> findByName(version, name))
                 .orElseThrow(() ->

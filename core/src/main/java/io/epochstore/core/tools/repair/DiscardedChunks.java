@@ -1,5 +1,6 @@
 package io.epochstore.core.tools.repair;
 
+import com.google.common.collect.Sets;
 import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalRecord;
@@ -8,6 +9,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.recovery.CollectedJournal;
@@ -21,25 +23,32 @@ import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
- * The chunks that a restored epoch wrote after the backup of its journal, which therefore has no intent for them. They may hold
- * bytes beyond the restored length of a segment, whose offsets or id a later epoch reuses. Thread-safe.
+ * The chunks that a restored epoch wrote after the backup of its journal, which therefore has no intent for them, and those of
+ * its discarded successors. They may hold bytes beyond the restored length of a segment, whose offsets or id a later epoch reuses. Thread-safe.
  */
 final class DiscardedChunks {
     private final RepairContext context;
     private final RestorePoints restorePoints;
     private final Set<ChunkKey> damagedKeys;
     private final boolean hasLoggedOperation;
+    private final boolean hasLostRow;
+
+    /** If the takeover after a restore found damage, it has not skipped the successor of this epoch. */
+    private final long fencedEpoch;
 
     /** Omits an epoch whose journal is incomplete. */
     private final Map<Long, Set<ChunkKey>> intentsByEpoch = new HashMap<>();
 
     /** Reads the journals of the restored epochs if {@code tables} have lost a row. Otherwise the rows decide. Blocks. */
-    DiscardedChunks(RepairContext context, RestorePoints restorePoints, TableSalvage tables, LogSalvage log) {
+    DiscardedChunks(
+            RepairContext context, RestorePoints restorePoints, TableSalvage tables, LogSalvage log, long fencedEpoch) {
         this.context = context;
         this.restorePoints = restorePoints;
         damagedKeys = context.getDamage().keySet();
         hasLoggedOperation = log.getEndOffset() > 0;
-        if (tables.findLossCause(new byte[0]).isPresent()) {
+        this.fencedEpoch = fencedEpoch;
+        hasLostRow = tables.findLossCause(new byte[0]).isPresent();
+        if (hasLostRow) {
             for (EpochRecord successor : restorePoints.getRecordsThatKeepJournals()) {
                 readIntents(successor)
                         .ifPresent(intents ->
@@ -49,8 +58,22 @@ final class DiscardedChunks {
     }
 
     boolean contains(ChunkKey key) {
-        Set<ChunkKey> intents = intentsByEpoch.get(key.epoch());
-        return intents != null && CollectedJournal.needsIntent(key) && !intents.contains(key);
+        Set<ChunkKey> intents = key.epoch() > fencedEpoch ? Set.of() : intentsByEpoch.get(key.epoch());
+        return restorePoints.isSkipped(key.epoch())
+                || (intents != null && CollectedJournal.needsIntent(key) && !intents.contains(key));
+    }
+
+    /** Adds the data chunks of each restored epoch's successor, which may have compacted bytes whose rows are lost. Blocks. */
+    void addChunksOfSuccessors(Inventory inventory) {
+        for (long epoch : Sets.union(intentsByEpoch.keySet(), Set.of(fencedEpoch))) {
+            if (hasLostRow && !restorePoints.mayFollowAnotherRestore(epoch + 1)) {
+                context.listKeys(ChunkKey.formatEpochPrefix(context.getContainerId(), epoch + 1), (key, sizeBytes) -> {
+                    if ((key instanceof PackKey || key instanceof SegmentChunkKey) && contains(key)) {
+                        inventory.addKey(key, sizeBytes);
+                    }
+                });
+            }
+        }
     }
 
     /** Returns whether every byte from after the restore has a row, so that the discarded {@code key} may supply any other. */
@@ -64,7 +87,7 @@ final class DiscardedChunks {
      */
     boolean isRetained(ChunkKey key) {
         return key instanceof SegmentChunkKey
-                && !hasLoggedOperation
+                && (key.epoch() > fencedEpoch || !hasLoggedOperation)
                 && !restorePoints.hasEndedLogAfter(key.epoch())
                 && canFillGaps(key);
     }

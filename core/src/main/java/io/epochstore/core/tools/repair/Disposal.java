@@ -105,8 +105,8 @@ final class Disposal {
      * restore are quarantined instead, since damaged metadata can hide the absence of their other copy.
      */
     void discardObject(ChunkKey key) {
-        boolean restored =
-                (key instanceof PackKey || key instanceof SegmentChunkKey) && restorePoints.precedesRestore(key);
+        boolean restored = (key instanceof PackKey || key instanceof SegmentChunkKey)
+                && (restorePoints.precedesRestore(key) || discardedChunks.contains(key));
         if (restored && !isQuarantined(key) && !releasedKeys.contains(key)) {
             quarantineObject(key, QuarantineRow.RESTORE_REASON);
         } else if (!isMarked(key)) {

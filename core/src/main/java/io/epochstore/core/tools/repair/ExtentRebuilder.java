@@ -111,6 +111,11 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
         return resolver.findFirstUnknownOffset(segmentId);
     }
 
+    @Override
+    public boolean isRetained(ChunkKey key) {
+        return resolver.isRetained(key);
+    }
+
     /** Marked bytes do not show that their segment still exists. */
     private Optional<SegmentDraft> findOwningSegment(EvidencePages.Page page) {
         return segments.findSegment(page.segmentId())

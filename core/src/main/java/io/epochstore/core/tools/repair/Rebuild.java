@@ -89,7 +89,7 @@ final class Rebuild {
         replay.replayLog(log, rows, journal, tables);
         segments.deleteSupersededSegments();
         segments.distrustAgeLimits();
-        discardedChunks = new DiscardedChunks(context, restorePoints, tables, log);
+        discardedChunks = new DiscardedChunks(context, restorePoints, tables, log, fencedEpoch);
         disposal = new Disposal(context, journal, tables, rows, inventory, restorePoints, discardedChunks);
     }
 
@@ -138,7 +138,7 @@ final class Rebuild {
 
     private ExtentRebuilder createExtentRebuilder(Set<String> unreliableKeys) {
         // A compaction in a skipped epoch may have written the only copy of restored bytes.
-        var spareKeys = new Inventory(context, fencedEpoch, _ -> true);
+        var spareKeys = new Inventory(context, fencedEpoch, epoch -> !restorePoints.mayFollowAnotherRestore(epoch));
         if (!unreliableKeys.isEmpty()
                 || context.getDamage().keySet().stream()
                         .anyMatch(key ->
@@ -162,6 +162,7 @@ final class Rebuild {
                     .filter(key -> key instanceof PackKey || key instanceof SegmentChunkKey)
                     .forEach(key -> inventory.addKey(key, 0));
         }
+        discardedChunks.addChunksOfSuccessors(inventory);
         ListMultimap<Long, ChunkExtent> packedExtents = Multimaps.index(
                 Iterables.concat(context.mapInParallel(
                         inventory.streamKeys(PackKey.class).toList(), resolver::readFooter)),

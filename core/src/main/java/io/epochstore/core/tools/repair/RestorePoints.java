@@ -60,6 +60,14 @@ final class RestorePoints {
         return skippedEpochs.contains(epoch);
     }
 
+    /**
+     * Returns whether the owner of {@code epoch} may have continued another backup than the restored one, and so have stored other
+     * bytes at restored offsets. Every restore skips an epoch, so this excludes the first skipped one.
+     */
+    boolean mayFollowAnotherRestore(long epoch) {
+        return isSkipped(epoch) && possiblySkippedEpochs.contains(epoch - 1);
+    }
+
     boolean precedesRestore(ChunkKey key) {
         return skippedEpochs.ceiling(key.epoch()) != null;
     }

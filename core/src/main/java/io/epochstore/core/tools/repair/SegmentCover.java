@@ -50,6 +50,9 @@ final class SegmentCover {
 
         /** Returns the lowest offset that a stored chunk may hold without being a source, or {@link Long#MAX_VALUE}. */
         long findFirstUnknownOffset(long segmentId);
+
+        /** See {@link DiscardedChunks#isRetained}. A later pack then holds only the restored log. */
+        boolean isRetained(ChunkKey key);
     }
 
     private final SegmentDraft segment;
@@ -189,6 +192,7 @@ final class SegmentCover {
     private boolean isDiscarded(ByteSource source) {
         return source.provesLength()
                 && mayBeDiscarded(source)
+                && !output.isRetained(source.getKey())
                 && firstAppendsByEpoch.values().stream()
                         .anyMatch(
                                 append -> append.startOffset() < source.range().getEndOffset()

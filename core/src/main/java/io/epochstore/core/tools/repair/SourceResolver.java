@@ -133,6 +133,10 @@ final class SourceResolver {
                 .orElse(Long.MAX_VALUE);
     }
 
+    boolean isRetained(ChunkKey key) {
+        return discardedChunks.contains(key) && discardedChunks.isRetained(key);
+    }
+
     private List<ByteSource> resolveRow(EvidencePages.SurvivingExtent extent) {
         ExtentRow row = extent.row();
         Optional<TimeIndex> times = Optional.of(row.timeIndex());
@@ -160,10 +164,10 @@ final class SourceResolver {
 
     private Optional<Role> findRoleWithoutRow(ChunkExtent extent) {
         ChunkKey key = extent.chunk();
-        if (!restorePoints.precedesRestore(key)) {
+        boolean discarded = discardedChunks.contains(key);
+        if (!discarded && !restorePoints.precedesRestore(key)) {
             return Optional.of(classifyExtent(extent));
         }
-        boolean discarded = discardedChunks.contains(key);
         if (!disposal.isDead(extent) && disposal.mayLackRow(extent)) {
             // No row may reference a discarded chunk, since a later repair would not find that reference.
             return Optional.of(discarded ? Role.RELOCATED : Role.UNMARKED);

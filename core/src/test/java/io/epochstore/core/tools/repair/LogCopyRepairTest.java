@@ -11,9 +11,13 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.metadata.DamagedExtentRow;
 import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.tools.fsck.Fsck;
+import io.epochstore.core.tools.fsck.FsckOptions;
+import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.core.tools.inspect.StoredSegment;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -144,6 +148,27 @@ class LogCopyRepairTest {
         runScenario(scenario -> {
             scenario.corruptAppend(0, 0);
             scenario.assertLosslessRepair();
+        });
+    }
+
+    @Test
+    void fsckNamesALogCopyWhoseGetsAlwaysFail() {
+        runScenario(scenario -> {
+            RepairCluster cluster = scenario.cluster();
+            String key = scenario.copies().getFirst().format();
+            var fsck = new Fsck(
+                    RepairTest.failReads(cluster.store.getBackingStore(), key::equals),
+                    cluster.openStore().buckets(),
+                    RepairCluster.CLUSTER,
+                    cluster.environment,
+                    FsckOptions.FULL);
+
+            KnownBug.expectFailure(
+                    "bug-unreadable-object-taken-for-outage",
+                    () -> assertThatCode(() -> assertThat(fsck.run().problems())
+                                    .extracting(Problem::subject)
+                                    .contains(key))
+                            .doesNotThrowAnyException());
         });
     }
 

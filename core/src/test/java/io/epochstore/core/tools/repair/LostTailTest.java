@@ -496,6 +496,27 @@ class LostTailTest {
                 }));
     }
 
+    @Test
+    void repairWithoutAReportedKeyUsesTheCheckpointsOfAShortLostJournalTail() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.collectGarbage();
+            long firstLostOffset = cluster.recoverVersion().getJournalEnd().offset();
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            fixture.appendText("bbb");
+            JournalKey end =
+                    crashOwner(cluster, fixture.owner, fixture.segmentId, 6).journalEnd();
+            loseSlots(cluster, end, (int) (end.offset() - firstLostOffset), 0);
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/progress/"));
+
+            RepairReport report = fixture.repairOnce();
+
+            KnownBug.expectFailure(
+                    "bug-repair-leaves-lost-tail-closed",
+                    () -> assertThat(report.uncertainSegments()).isEmpty());
+        });
+    }
+
     /** A seal in the slot of a lost record does not fence an owner that has passed it. */
     @Test
     void repairSealsTheJournalAboveItsProgressMarkers() {

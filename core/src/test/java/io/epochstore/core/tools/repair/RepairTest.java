@@ -10,6 +10,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
@@ -17,6 +18,7 @@ import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.core.tools.inspect.StoredSegment;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ObjectContent;
@@ -24,6 +26,7 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -202,7 +205,23 @@ class RepairTest {
         });
     }
 
-    private static ObjectStore failReads(ObjectStore objects, Predicate<String> isFailing) {
+    @Test
+    void exportNamesAnObjectWhoseGetsAlwaysFail() {
+        runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            fixture.owner.process().kill();
+            String key = fixture.getFirstChunkKey();
+            ObjectStore objects = failReads(cluster.store.getBackingStore(), key::equals);
+            var segment = new StoredSegment(cluster.openStore().withObjects(objects), cluster.environment, "truck");
+
+            assertThatThrownBy(() -> segment.exportBytes(0, Long.MAX_VALUE, OutputStream.nullOutputStream()))
+                    .isInstanceOf(CorruptObjectException.class)
+                    .hasMessageContaining(key);
+        });
+    }
+
+    static ObjectStore failReads(ObjectStore objects, Predicate<String> isFailing) {
         return new ForwardingObjectStore(objects) {
             @Override
             public Optional<ObjectContent> read(String key, ByteRange range) {

@@ -11,6 +11,8 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.util.List;
@@ -278,6 +280,127 @@ class RestoredStoreRepairTest {
                     .singleElement()
                     .returns(3L, FsckReport.LostRange::startOffset)
                     .returns(6L, FsckReport.LostRange::endOffset);
+        });
+    }
+
+    @Test
+    void markedChunkStaysWhileTheSkippedRecordIsUnreadable() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            cluster.await(fixture.owner.container().compactNow());
+            restoreStore(fixture, Map.copyOf(cluster.getObjects()), older);
+            cluster.store.setFaultInjector(request ->
+                    request.key().endsWith("/epoch/E2") && cluster.getObjects().containsKey("c3/epoch/E3")
+                            ? new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT)
+                            : new StoreFault.None());
+            acceptRestore(fixture, 1);
+            cluster.sleepMillis(120_000);
+            cluster.store.setFaultInjector(_ -> new StoreFault.None());
+            fixture.collectGarbage();
+            fixture.owner.process().kill();
+
+            assertThat(fixture.repairOnce().lostRanges()).isEmpty();
+
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
+        });
+    }
+
+    /** The restored epoch or its successor has compacted the pack and the log, and the backups lack the restored tables. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void discardedCompactionReplacesLostRowsAfterACheckpoint(long compactingEpoch, boolean appendsAfterRestore) {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            fixture.appendText("bbb");
+            Map<String, byte[]> older = Map.copyOf(cluster.getObjects());
+            if (compactingEpoch == 2) {
+                fixture.replaceOwner();
+            }
+            if (appendsAfterRestore) {
+                fixture.appendText("######");
+            }
+            cluster.await(fixture.owner.container().compactNow());
+            fixture.collectGarbage();
+            restoreStore(fixture, older, Map.copyOf(cluster.getObjects()));
+            acceptRestore(fixture, compactingEpoch);
+            if (appendsAfterRestore) {
+                fixture.writer.lastSequence--;
+                fixture.appendText("c");
+            }
+            cluster.await(fixture.owner.container().checkpointNow());
+            fixture.owner.process().kill();
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/E1/table/"));
+
+            assertThat(fixture.repairOnce().lostRanges()).isEmpty();
+
+            assertThat(fixture.getInfo().startOffset()).isZero();
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo(appendsAfterRestore ? "aaabbbc" : "aaabbb");
+        });
+    }
+
+    @Test
+    void compactionOfASuccessorThatCollectedTheRestoredJournalReplacesAPack() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            fixture.replaceOwner();
+            cluster.await(fixture.owner.container().compactNow());
+            fixture.collectGarbage();
+            Map<String, byte[]> newer = Map.copyOf(cluster.getObjects());
+            restoreStore(
+                    fixture,
+                    Maps.filterKeys(older, key -> !key.contains("/journal/") || newer.containsKey(key)),
+                    newer);
+            fixture.owner = cluster.startNode(
+                    TakeoverHint.NONE.withListedEpoch(new ListedEpoch(2, /* restoreAccepted= */ true)));
+            cluster.waitForState(fixture.owner, ContainerStatus.State.DAMAGED);
+            fixture.owner.process().kill();
+
+            fixture.repairOnce();
+
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
+            fixture.collectGarbage();
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    /** The skipped epoch 3 continued an older backup than the one that is restored last. */
+    @Test
+    void chunkFromAnotherRestoreReplacesNoBytes() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            Map<String, byte[]> newer = appendAndBackUp(fixture, "bbb");
+            restoreStore(fixture, older, older);
+            acceptRestore(fixture, 1);
+            fixture.writer.lastSequence--;
+            restoreStore(fixture, newer, appendAndBackUp(fixture, "###"));
+            acceptRestore(fixture, 3);
+            fixture.owner.process().kill();
+
+            assertThat(fixture.repairOnce().lostRanges())
+                    .singleElement()
+                    .returns(3L, FsckReport.LostRange::startOffset)
+                    .returns(6L, FsckReport.LostRange::endOffset);
+        });
+    }
+
+    @Test
+    void lossOfTheTablesAndTheRestoredJournalRestoresNoDiscardedBytes() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            restoreStore(fixture, older, appendAndBackUp(fixture, "###"));
+            acceptRestore(fixture, 1);
+            appendToLaterSegment(fixture);
+            fixture.damageObject("c3/E1/journal/O2", InjectedDamage.Kind.DELETE);
+            fixture.owner.process().kill();
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+
+            fixture.repairOnce();
+
+            String text = fixture.readText(0, Long.MAX_VALUE);
+            KnownBug.expectFailure(
+                    "bug-repair-restores-discarded-bytes",
+                    () -> assertThat(text).isEqualTo("aaa"));
         });
     }
 
