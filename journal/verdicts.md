@@ -2,7 +2,7 @@
 
 One verdict for each fault, limit and gap that the journal, the documents and the history recorded at commit dd8c34d9. A model wrote the table
 from the bug files, the tests and the commits; "reproduced in a test" refers to the linked expected failure. "Not tried" means that no attempt to reproduce or fix the entry is
-recorded since that commit. A missing feature or a missed speed target is no bug. No entry has the verdict "not reproduced".
+recorded since that commit. A missing feature or a missed speed target is no bug.
 
 | Entry | Verdict | Evidence or reason |
 |---|---|---|
@@ -40,7 +40,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | One lookup by time differed between two old commits | Open | Not tried; its seed is unknown. It skipped nothing |
 | **Crashes and hangs** | | |
 | Starting node exits on temporary store errors | [Fixed](bug-starting-node-exits.md) | |
-| Heap with all budgets full | Open | Not tried. [One table merge](bug-many-names-exhaust-heap.md) that exhausted it is fixed |
+| Heap with all budgets full | Not reproduced | A real node with the default memory, whose checkpoints failed, was sent three logs of 1.5 million appends to inherit, 224,000 subscriptions, 600 idle connections, 102,400 writers, and both tiny and 16 MiB appends. In that one run it charged 842 MB to appends, 94 to takeovers, 69 to calls and 32 to anonymous clients at once, and recovered. Table merges did not fill their share, and a log of 3.8 million appends could not be moved to it within 90 s. Its shares still do not cover the largest overdraft. [One table merge](bug-many-names-exhaust-heap.md) that exhausted it is fixed |
 | Takeovers wait for memory without a bound | [Fixed](bug-takeover-waits-for-memory.md) | For logs that fit a reserve; larger ones need memory that the node lacks |
 | The takeover reserve opened one container every 3 s | [Fixed](bug-admissions-postpone-reserve.md) | |
 | Surviving 0.1.0 process blocks containers | [Fixed](bug-old-node-blocks-containers.md) | |
@@ -108,7 +108,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | `repair` discards the checkpoints of a lost journal tail | [Fixed](bug-repair-discards-lost-journal-tail.md) | If a marker or `--object` shows the loss. Seals all segments if no log chunk survives |
 | A container stays closed after the repair of a short lost journal tail | [Partly open](bug-repair-leaves-lost-tail-closed.md) | Fixed for epochs of format 5. Without `--object`, the repair can do nothing, or seal the segments |
 | `repair` releases a permanent journal slot | [Fixed](bug-repair-frees-first-journal-slot.md) | |
-| RSS can exceed the memory size | Open | Not tried |
+| RSS can exceed the memory size | Not reproduced | The run for the heap, above, peaked at 1,403 of 2,048 MiB, and one with 176 MB of unread deliveries at 1,560. Neither filled the request budget or ran compactions |
 | Takeover bound excludes retries and waits | [Open](bug-concurrent-takeovers-exceed-bound.md) | Reproduced in a test for many takeovers at once |
 | Append outlasts its request timeout | [Partly open](bug-request-outlasts-timeout.md) | Fixed after a read error on the node. Reproduced in tests behind a full window, and for a read |
 | Resumed client fences healthy writers | No bug | Opening a writer id fences its previous holder, as documented |
