@@ -364,6 +364,45 @@ class RestoredStoreRepairTest {
         });
     }
 
+    @Test
+    void compactionOfTheFirstDiscardedEpochReplacesRowsThatTheBackupLacks() {
+        RepairTest.runScenario((_, fixture) ->
+                assertThat(repairBackupWithoutTables(fixture, 2)).isZero());
+    }
+
+    @Test
+    void compactionOfALaterDiscardedEpochReplacesRowsThatTheBackupLacks() {
+        RepairTest.runScenario((_, fixture) -> {
+            long startOffset = repairBackupWithoutTables(fixture, 3);
+
+            KnownBug.expectFailure(
+                    "bug-repair-ignores-discarded-compaction",
+                    () -> assertThat(startOffset).isZero());
+        });
+    }
+
+    /** Returns the start offset of the repaired segment, whose pack {@code compactingEpoch} has replaced. */
+    private static long repairBackupWithoutTables(RepairTest.Fixture fixture, long compactingEpoch) {
+        fixture.appendText("aaa");
+        fixture.collectGarbage();
+        fixture.appendText("bbb");
+        Map<String, byte[]> older = Map.copyOf(fixture.cluster.getObjects());
+        for (long epoch = 1; epoch < compactingEpoch; epoch++) {
+            fixture.replaceOwner();
+        }
+        fixture.cluster.await(fixture.owner.container().compactNow());
+        fixture.collectGarbage();
+        restoreStore(
+                fixture,
+                Maps.filterKeys(older, key -> !key.contains("/table/")),
+                Map.copyOf(fixture.cluster.getObjects()));
+        fixture.owner = fixture.cluster.startNode(
+                TakeoverHint.NONE.withListedEpoch(new ListedEpoch(compactingEpoch, /* restoreAccepted= */ true)));
+        fixture.cluster.sleepMillis(15_000);
+        fixture.repairOnce();
+        return fixture.getInfo().startOffset();
+    }
+
     /** The skipped epoch 3 continued an older backup than the one that is restored last. */
     @Test
     void chunkFromAnotherRestoreReplacesNoBytes() {
