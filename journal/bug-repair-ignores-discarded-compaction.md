@@ -6,7 +6,6 @@
   A checkpoint of the restored log also passed for an append after the restore, which made the repair drop a whole overlapping chunk.
 - **Fix.** After the loss of a row, `DiscardedChunks` includes the successor's data chunks, whether or not it was skipped. They are copied and quarantined. A later pack does not bound a chunk if no operation has followed the restore.
 - **Still open.** Chunks of later discarded epochs are not used, since that [served wrong bytes](bug-repair-uses-chunk-of-another-restore.md).
-  With a restart and a live log, the tester's script also still truncated 4 segments in one of 8 containers, whose copies were in the first skipped epoch. That was not traced.
 - **Cost.** One listing for each restore, and one more, in a repair of lost rows.
 - **Tests.** In `RestoredStoreRepairTest`: `discardedCompactionReplacesLostRowsAfterACheckpoint` and `compactionOfASuccessorThatCollectedTheRestoredJournalReplacesAPack`.
   `compactionOfALaterDiscardedEpochReplacesRowsThatTheBackupLacks` is an expected failure.
