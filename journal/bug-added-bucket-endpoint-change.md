@@ -1,8 +1,9 @@
-# An added bucket's endpoint could not change
+# An added bucket's endpoint cannot change (open)
 
 - **Found by** an independent model tester of the operator's tools.
-- **Symptom:** its server returned intact at another address, and `bucket relocate --take-over` demanded a copy of the whole store.
-- **Cause:** the command allowed another URI only in an unaccepted copy.
-- **Fix:** `--take-over` allows it if the previous URI is unusable, the new one has the name and creation times in its owner record, and no node refuses a request for the store.
-- **Cost:** an outdated disk snapshot passes these checks, as it does [at the original's URI](bug-snapshot-at-original-endpoint.md).
-- **Test:** `BucketEditorTest.takeOverRecordsANewEndpointOfTheSameBucketIfThePreviousOneIsGone` and `newEndpointIsRefusedWhileANodeRuns`.
+- **Symptom:** its server returns intact at another address, and `bucket relocate --take-over` demands a copy of the whole store.
+- **Cause:** the command allows another URI only in an unaccepted copy.
+- **Tried:** in commit 4b5b05dd, `--take-over` allowed it if the previous URI was unusable, the name and creation times matched, and no node ran. An outdated
+  disk snapshot passes these checks, and another independent model tester lost acknowledged appends that way, without an error. It was undone.
+  A fix must make the relocated bucket need `accept-restore` unless the cluster stopped gracefully.
+- **Test:** `BucketEditorTest.takeOverRecordsANewEndpointOfTheSameBucketIfThePreviousOneIsGone`, an expected failure.

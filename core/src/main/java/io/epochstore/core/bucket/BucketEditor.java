@@ -323,15 +323,11 @@ public final class BucketEditor {
                     });
             boolean isRelocated =
                     !isUnlisted && !addedOwnership.listUnrelocated(base).contains(index);
-            if (isRelocated && !entry.uri().equals(uri) && !isUnaccepted()) {
-                checkArgument(
-                        takeOver && isSameBucket(target, storeId) && !isUsable(base, index),
-                        "nodes may be using bucket %s at %s; it can move only with a copy of the whole store. If only its endpoint"
-                                + " has changed, and the previous one is gone, stop all nodes and pass --take-over",
-                        index,
-                        entry.uri());
-                checkArgument(tryAcquireStore(), "nodes are using the store %s; stop all of them first", formatUris);
-            }
+            checkArgument(
+                    !isRelocated || entry.uri().equals(uri) || isUnaccepted(),
+                    "nodes may be using bucket %s at %s; it can move only with a copy of the whole store",
+                    index,
+                    entry.uri());
             boolean isRecorded = isRelocated && entry.uri().equals(uri);
             // Without an owner record, a bucket belongs to the store that added it.
             boolean hasAddedBucket = isRecorded
@@ -405,13 +401,6 @@ public final class BucketEditor {
             latest = readRecord();
         }
         return latest;
-    }
-
-    /** Returns whether {@code bucket} belongs to {@code storeId}, and has the name and creation times in its owner record. */
-    private boolean isSameBucket(ObjectStore bucket, UUID storeId) {
-        BucketOwner owner = addedOwnership.readOwner(bucket);
-        return owner.belongsTo(storeId)
-                && owner.check().hasOrigin(owner.latest().orElseThrow().origin());
     }
 
     /** Returns whether the first format bucket is a copy or was restored, be that accepted or not. */

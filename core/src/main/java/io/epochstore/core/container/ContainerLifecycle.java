@@ -226,7 +226,8 @@ final class ContainerLifecycle {
 
     private boolean isCheckpointStalled() {
         EpochOwner current = owner;
-        return current != null && current.isCheckpointStalled();
+        return current != null
+                && current.isCheckpointStalled(node.appendMemory().getBudget());
     }
 
     private void dispatchCommand(Command<?> command) {

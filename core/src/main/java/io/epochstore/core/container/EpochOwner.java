@@ -4,6 +4,7 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalState;
@@ -299,8 +300,10 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                         context.executor());
     }
 
-    boolean isCheckpointStalled() {
-        return isJournalUnreachable || checkpointer.isStalled();
+    /** A late checkpoint may only be slow, so such containers may together hold as much of {@code budget} as a single one may. */
+    boolean isCheckpointStalled(MemoryBudget budget) {
+        return isJournalUnreachable
+                || (checkpointer.isStalled() && budget.getFreeBytes() < budget.getEffectiveCapacityBytes() / 4);
     }
 
     /** With separate log buckets, commits continue without the journal, and can fill the budget before any checkpoint is late. */

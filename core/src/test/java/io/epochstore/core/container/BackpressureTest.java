@@ -14,6 +14,7 @@ import io.epochstore.core.write.commit.CommitSettings;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.BucketLayout;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -113,6 +114,26 @@ class BackpressureTest {
                     KnownBug.expectFailure(
                             "bug-stalled-checkpoints-fill-append-budget",
                             () -> assertThat(healthyAppend).isCompletedWithValue(0L));
+                });
+    }
+
+    @Test
+    void slowCheckpointRefusesNoAppendWhileTheBudgetHasRoom() {
+        runScenario(
+                ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(2_000_000)), 1, cluster -> {
+                    cluster.await(cluster.createContainer("a", 0).open(TakeoverHint.NONE));
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    CompletableFuture<Void> release = cluster.holdCreates("a", "/pack/");
+                    List<CompletableFuture<Long>> results = new ArrayList<>();
+                    for (long sequence = 1; sequence <= 80; sequence++) {
+                        results.add(cluster.startAppend(container, writer.newAppend(sequence, PAYLOAD)));
+                        cluster.sleepMillis(500);
+                    }
+
+                    assertThat(container.getStatus().backlog().liveLogBytes()).isGreaterThan(2_000_000 / 4);
+                    assertThat(results).noneMatch(CompletableFuture::isCompletedExceptionally);
+                    release.complete(null);
                 });
     }
 
