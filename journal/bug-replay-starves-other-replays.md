@@ -9,6 +9,7 @@
 - **Rejected.** Serving the subscriptions strictly in order: one whose bucket is down would stop the others.
 - **Cost.** Up to 4 MiB more for each stream, within the `deliveries` budget. A reservation can cost a GET for part of a buffer. Every replay progresses, but not at the same rate.
 - **Tests.** `TailTest.replayOfShortSegmentsDoesNotStarveALiveSubscription` and `replaysProgressInRotationAlthoughAnotherContainerRefillsTheStream`.
+  The first one's listener had an unbounded third buffer until a model's review found that. `SubscriptionBufferTest` covers the node's third buffer, its bound and the reservation.
 
 Single runs of 30 s with a real node, 4 containers, 20 live subscriptions and 100 Mbit/s. Each delivered 371 to 374 MB.
 

@@ -15,3 +15,4 @@ also spread the delay of each suspended machine to the whole cluster. Fences and
 
 **Tests.** `WrongClockTest`; `stepThatAllClocksShareExpiresNothingOnNewNode` is the expected failure. The mutant
 `expiry-ignores-node-clock` survived 400 seeds with the monotonic limit in place, so it names that test.
+`ClockStepTest` covers the node's tick, and catches the mutant `idle-node-ignores-clock`.

@@ -79,6 +79,34 @@ class EpochTransitionTest {
     }
 
     @Test
+    void checkForAnUnusedEpochAddsNoRoundTripToAHandoff() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("owner");
+            Container target = cluster.createContainer("target", CONTAINER_ID);
+            cluster.await(target.prefetch(owner.getStatus().hint()));
+            HandoffOffer offer = cluster.await(target.createOffer(1));
+            Set<String> expectedKeys = Set.of("c3/E2/journal/O1", "c3/E2/journal/O2", "c3/E2/log/O0", "c3/epoch/E3");
+            Set<String> pendingKeys = new LinkedHashSet<>();
+            var release = new CompletableFuture<Void>();
+            cluster.store.setFaultInjector(request -> {
+                if (!expectedKeys.contains(request.key())) {
+                    return new StoreFault.None();
+                }
+                pendingKeys.add(request.key());
+                return new StoreFault.Hold(release);
+            });
+
+            var accepted =
+                    target.acceptHandoff(cluster.await(owner.handOffTo(offer)).orElseThrow());
+            cluster.sleepMillis(1000);
+
+            assertThat(pendingKeys).isEqualTo(expectedKeys);
+            release.complete(null);
+            cluster.await(accepted);
+        });
+    }
+
+    @Test
     void grantServesOnlyTheInstanceThatMadeTheOffer() {
         runScenario(cluster -> {
             Container owner = cluster.openContainer("owner");

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -204,6 +205,31 @@ class PersistentStoreFaultTest {
                     cluster.clearFaults();
                     assertThat(cluster.readAll(container, writer)).isEqualTo("x");
                     assertThat(cluster.runFsck().problems()).isEmpty();
+                });
+    }
+
+    /** The transport fails a slow response within 20 s. */
+    @Test
+    void largeReadOutlastsOneSlowResponse() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = storeSegmentChunk(cluster, container, "x".repeat(4 << 20));
+                    var delayed = new AtomicBoolean();
+                    var outcome = new CompletableFuture<StoreFault>();
+                    cluster.injectFault(
+                            request -> isSegmentChunkRead(request) && delayed.compareAndSet(false, true),
+                            new StoreFault.Defer(outcome));
+
+                    CompletableFuture<String> read = startRead(cluster, container, writer);
+                    cluster.sleepMillis(20_000);
+                    outcome.complete(TestCluster.TRANSIENT_FAILURE);
+                    cluster.sleepMillis(10_000);
+
+                    assertThat(delayed).isTrue();
+                    assertThat(read).isCompleted();
                 });
     }
 

@@ -37,6 +37,7 @@ class TailTest {
         final Map<Long, String> textById = new TreeMap<>();
         final List<Object> finalEvents = new ArrayList<>();
         BooleanSupplier readiness = () -> true;
+        BooleanSupplier hasRoomForResumedLive = () -> false;
         boolean refusesData;
         boolean hasRoomForTail;
         int reservedReplayBytes;
@@ -56,6 +57,11 @@ class TailTest {
         @Override
         public boolean isReadyForTail() {
             return hasRoomForTail || isReady();
+        }
+
+        @Override
+        public boolean isReadyForResumedLive() {
+            return hasRoomForResumedLive.getAsBoolean() || isReadyForTail();
         }
 
         @Override
@@ -319,12 +325,14 @@ class TailTest {
                     cluster.sleepMillis(1000);
                     cluster.append(container, live.newAppend(1, "new"));
 
-                    // The stream accepts five events a second.
+                    // The stream accepts five events a second, and a sixth from a resumed live subscription.
                     for (int second = 0; second < 10; second++) {
                         int maxEventCount = listener.eventCount + 5;
                         listener.readiness = () -> listener.eventCount < maxEventCount;
+                        listener.hasRoomForResumedLive = () -> listener.eventCount < maxEventCount + 1;
                         session.resume();
                         cluster.sleepMillis(1000);
+                        assertThat(listener.eventCount).isLessThanOrEqualTo(maxEventCount + 1);
                     }
 
                     assertThat(listener.eventCount).isGreaterThan(50);

@@ -12,6 +12,7 @@ import io.epochstore.core.simulation.History.ObjectLost;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,15 +37,17 @@ final class DamageIsContained implements Invariant {
         for (DamageReported report : history.getEvents(DamageReported.class)) {
             Matcher matcher = DAMAGE_MESSAGE.matcher(report.message());
             require(matcher.lookingAt(), "%s names no object", report);
-            List<String> keys = listNamedCopies(matcher.group(1), report.message());
+            String key = matcher.group(1);
+            List<String> keys = listNamedCopies(key, report.message());
             String condition = matcher.group(2);
-            boolean lost = !report.serving()
-                    && condition.equals("missing")
-                    && keys.stream().map(ObjectLost::new).anyMatch(losses::contains);
-            require(
-                    lost || keys.stream().anyMatch(key -> hasFailedRead(reads, report, key, condition)),
-                    "no lasting fault explains %s",
-                    report);
+            Predicate<String> wasLost = copy -> losses.contains(new ObjectLost(copy));
+            Predicate<String> explainsReport =
+                    copy -> (!report.serving() && condition.equals("missing") && wasLost.test(copy))
+                            || hasFailedRead(reads, report, copy, condition);
+            // The first copy of a log chunk may never have been written. Then each of the others needs a fault.
+            boolean otherCopiesFailed = keys.stream().anyMatch(explainsReport)
+                    && keys.stream().filter(copy -> !copy.equals(key)).allMatch(explainsReport.or(wasLost));
+            require(explainsReport.test(key) || otherCopiesFailed, "no lasting fault explains %s", report);
             if (!report.serving()) {
                 long staleMillis = computeStaleMillis(history, report, keys);
                 require(

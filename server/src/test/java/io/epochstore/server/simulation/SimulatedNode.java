@@ -1,5 +1,6 @@
 package io.epochstore.server.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.bucket.BucketConnector;
@@ -12,14 +13,18 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.NodeAssembly;
 import io.epochstore.server.NodePlatform;
+import io.epochstore.server.RequestRouters;
 import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.listener.FrameConnection;
 import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.listener.FrameSocket;
 import io.epochstore.server.listener.SegmentGateway;
+import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.ConnectionMemory;
 import io.epochstore.server.memory.ListenerBudgets;
 import io.epochstore.server.rpc.PeerChannelFactory;
+import io.epochstore.server.rpc.read.SubscriptionSink;
+import io.epochstore.server.rpc.read.SubscriptionStream;
 import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.TrackingAllocator;
@@ -127,6 +132,20 @@ final class SimulatedNode {
                 .toList();
         return new FrameConnection(
                 socket, new ConnectionMemory(gateway.getBudgets(), socket::close), gateway, frameMethods);
+    }
+
+    /** Opens a stream that sends its events to {@code sink} instead of a transport. */
+    SubscriptionStream openSubscriptionStream(SubscriptionSink sink) {
+        CallMemory memory = new ConnectionMemory(gateway.getBudgets(), () -> {})
+                .tryOpenCall(0, reason -> sink.abort(new IllegalStateException(reason)))
+                .orElseThrow();
+        checkState(memory.tryAuthorize(), "the budget refused the call");
+        return new SubscriptionStream(
+                RequestRouters.createRouter(assembly),
+                endpoint.getScheduler().newSerialExecutor(),
+                memory,
+                memory.openDeliveryAccount(),
+                sink);
     }
 
     /** Joins the cluster in the background, and exits if the store is unavailable. */

@@ -1,0 +1,56 @@
+package io.epochstore.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.client.RetentionPolicy;
+import io.epochstore.protocol.Routing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class ClockStepTest {
+    private static final Duration MAX_AGE = Duration.ofMinutes(2);
+    private static final Duration CLOCK_STEP = Duration.ofDays(1);
+
+    @Test
+    void stepThatAllClocksShareExpiresNothingOnNodeThatHadNoContainer() {
+        List<Long> startOffsets = new ArrayList<>();
+        ClusterSimulation.runScript(0, 2, run -> {
+            SimulatedCluster cluster = run.getCluster();
+            List<String> hosts = new ArrayList<>(cluster.getNodeHosts());
+            // The last node joins when no other has two containers, so it gets none.
+            do {
+                hosts.add("added-" + hosts.size());
+                cluster.startNode(hosts.getLast(), hosts.getLast());
+                run.getScheduler().sleep(Duration.ofSeconds(15));
+            } while (hosts.size() <= cluster.getRecord().containerCount());
+            String idleHost = hosts.getLast();
+            long segmentId = run.getWorkload().getFirstSegmentId();
+            int containerId = Routing.getContainerOfSegment(segmentId);
+            run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
+                scheduler.await(client.setRetention(segmentId, RetentionPolicy.ofMaxAge(MAX_AGE)));
+                scheduler.await(scheduler.await(client.openWriter(segmentId)).append(new byte[100]));
+                scheduler.await(client.getAdmin().compactContainer(containerId));
+            }));
+            AssignmentObserver assignments = cluster.getAssignments();
+            assertThat(assignments.getAssignment().getContainersList())
+                    .extracting(entry -> assignments.getHost(entry.getOwner()))
+                    .doesNotContain(idleHost);
+
+            hosts.forEach(host -> cluster.getNode(host).getEndpoint().process().setClockSkew(CLOCK_STEP));
+            cluster.getStore().setClockSkew(CLOCK_STEP);
+
+            run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
+                scheduler.await(client.getAdmin().moveContainer(containerId, idleHost));
+                for (int round = 0; round < 2; round++) {
+                    scheduler.sleep(MAX_AGE.minusSeconds(20));
+                    startOffsets.add(
+                            scheduler.await(client.getSegmentInfo(segmentId)).startOffset());
+                }
+            }));
+        });
+
+        assertThat(startOffsets).as("before and after the maximum age").containsExactly(0L, 100L);
+    }
+}
