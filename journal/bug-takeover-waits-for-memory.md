@@ -1,4 +1,4 @@
-# Inherited logs that could not checkpoint blocked other takeovers
+# Inherited logs that could not checkpoint blocked other takeovers (partly open)
 
 **Found by** a model's review, and reproduced by an independent model tester.
 
@@ -18,3 +18,12 @@ The first version also [took any grant for progress](bug-admissions-postpone-res
 Memory is finite, so a container whose headers exceed what is left of that still waits for a checkpoint, or for a move to another node.
 
 **Test.** `BlockedContainerTest.inheritedLogsThatCannotCheckpointStopNoOtherTakeover`.
+
+## Still open
+
+Both cases need a stalled budget. Their tests are expected failures in `BlockedContainerTest`.
+
+- **A log that exceeds the reserve** waits without a bound, as described under the cost. Test: `logThatExceedsTheReserveIsTakenOverWhileOthersCannotCheckpoint`.
+- **A takeover whose PUTs fail holds the reserve,** because it leaves only when it ends, and retries its PUTs without a limit. Independent model testers of the fix found this:
+  on real nodes, 7 to 9 healthy, empty containers stayed closed for all 60 s of the fault. No fix was tried. One could abandon a takeover that has held the reserve for
+  some seconds while others queue for it. Test: `takeoverWhosePutsFailReleasesTheReserve`.

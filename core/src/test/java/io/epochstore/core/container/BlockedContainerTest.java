@@ -155,6 +155,54 @@ class BlockedContainerTest {
         });
     }
 
+    @Test
+    void logThatExceedsTheReserveIsTakenOverWhileOthersCannotCheckpoint() {
+        runScenario(CONFIG, 1, cluster -> {
+            writeLog(cluster, CONTAINER_ID, /* appendCount= */ 5000);
+            exhaustTakeoverBudget(cluster, /* failingKeyPattern= */ "c[01]/.*/pack/.*");
+
+            var takeover = cluster.createContainer("b", CONTAINER_ID).open(TakeoverHint.NONE);
+
+            expectTakeoverToWaitForFaults(cluster, takeover);
+        });
+    }
+
+    @Test
+    void takeoverWhosePutsFailReleasesTheReserve() {
+        runScenario(CONFIG, 1, cluster -> {
+            exhaustTakeoverBudget(cluster, /* failingKeyPattern= */ "c[01]/.*/pack/.*|c2/.*");
+            var failingTakeover = cluster.createContainer("b", 2).open(TakeoverHint.NONE);
+            cluster.sleepMillis(5000);
+
+            var takeover = cluster.createContainer("b", CONTAINER_ID).open(TakeoverHint.NONE);
+
+            expectTakeoverToWaitForFaults(cluster, takeover);
+            cluster.await(failingTakeover);
+        });
+    }
+
+    /** Makes node b inherit large logs of containers 0 and 1, while its PUTs of keys that match {@code failingKeyPattern} fail. */
+    private static void exhaustTakeoverBudget(TestCluster cluster, String failingKeyPattern) {
+        cluster.injectFault(
+                request -> request.operation() == StoreRequest.Operation.CREATE
+                        && request.clientName().equals("b")
+                        && request.key().matches(failingKeyPattern),
+                TestCluster.TRANSIENT_FAILURE);
+        for (int containerId = 0; containerId < 2; containerId++) {
+            writeLog(cluster, containerId, /* appendCount= */ 5000);
+            cluster.await(cluster.createContainer("b", containerId).open(TakeoverHint.NONE));
+        }
+    }
+
+    private static void expectTakeoverToWaitForFaults(
+            TestCluster cluster, CompletableFuture<ContainerStatus> takeover) {
+        cluster.sleepMillis(120_000);
+        KnownBug.expectFailure(
+                "bug-takeover-waits-for-memory", () -> assertThat(takeover).isDone());
+        cluster.clearFaults();
+        cluster.await(takeover);
+    }
+
     /** The budget admits a takeover but cannot grant its log reads, so each entry into the reserve admits another. */
     @Test
     void admissionsDoNotPostponeTheReserve() {

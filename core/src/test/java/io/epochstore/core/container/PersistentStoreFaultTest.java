@@ -133,6 +133,54 @@ class PersistentStoreFaultTest {
     }
 
     @Test
+    void failingGetsOfOneContainerStopNoCompactionOfAnother() {
+        // Two batches exceed the compaction budget, including the idle part of the append budget.
+        ContainerConfig config = ContainerConfig.DEFAULT.withMemory(new MemorySettings(
+                1 << 30,
+                /* appendBytes= */ 350_000,
+                1 << 24,
+                1 << 24,
+                /* compactionBytes= */ 1 << 16,
+                1 << 20,
+                1 << 20,
+                1 << 24));
+        TestCluster.runScenario(config, 1, cluster -> {
+            Container unreachable = cluster.openContainer("a");
+            Container healthy = cluster.createContainer("a", TestCluster.CONTAINER_ID + 1);
+            cluster.await(healthy.open(TakeoverHint.NONE));
+            for (Container container : List.of(unreachable, healthy)) {
+                cluster.append(
+                        container, cluster.createSegment(container, "truck").newAppend(1, "x".repeat(200_000)));
+                cluster.await(container.checkpointNow());
+            }
+            assertThat(cluster.findKeys("/pack/")).hasSize(2);
+            // The outage begins with the first GET of a pack, whose batch is already charged.
+            var outageStarted = new AtomicBoolean();
+            cluster.injectFault(
+                    request -> {
+                        boolean isRead = request.operation() == StoreRequest.Operation.READ;
+                        if (isRead && request.key().startsWith("c3/E1/pack/")) {
+                            outageStarted.set(true);
+                        }
+                        return outageStarted.get() && isRead && request.key().startsWith("c3/");
+                    },
+                    TestCluster.TRANSIENT_FAILURE);
+            var blockedCompaction = unreachable.compactNow();
+            cluster.sleepMillis(5000);
+
+            var compaction = healthy.compactNow();
+            cluster.sleepMillis(600_000);
+
+            KnownBug.expectFailure(
+                    "bug-failing-gets-hold-compaction-memory",
+                    () -> assertThat(compaction).isDone());
+            cluster.clearFaults();
+            cluster.await(blockedCompaction);
+            cluster.await(compaction);
+        });
+    }
+
+    @Test
     void objectStaysReportedWhileOnlyGetsOfItsStartFail() {
         TestCluster.runScenario(
                 ContainerConfig.DEFAULT,

@@ -268,6 +268,32 @@ class TailTest {
                 });
     }
 
+    @Test
+    void subscriptionsBehindHundredsOfSlowCatchUpsStartWithin30Seconds() {
+        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+            int subscriptionCount = 300;
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "x".repeat(4 << 20)));
+            var listener = new RecordingListener();
+            TailSession<Long> session = container.openTailSession(listener);
+            for (long id = 0; id < subscriptionCount; id++) {
+                session.subscribe(id, writer.segmentId(), 0);
+                session.setLimit(id, 1);
+            }
+            for (int second = 0; second < 30; second++) {
+                cluster.sleepMillis(1000);
+                listener.textById.forEach((id, text) -> session.setLimit(id, text.length() + 1));
+            }
+
+            int servedCount = listener.textById.size();
+            assertThat(servedCount).isPositive();
+            KnownBug.expectFailure(
+                    "bug-slow-catch-ups-keep-permits",
+                    () -> assertThat(servedCount).isEqualTo(subscriptionCount));
+        });
+    }
+
     /** The catch-ups of a short segment exhaust the permits, and those of a long one the read budget. */
     @ParameterizedTest
     @CsvSource({"600, 1000", "100, 4194304"})

@@ -3,12 +3,29 @@ package io.epochstore.server.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.core.container.ContainerRuntime;
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.ConnectionMemory;
 import io.epochstore.server.memory.ListenerBudgets;
+import io.epochstore.simulator.SimulatedObjectStore;
+import io.epochstore.simulator.Simulation;
+import io.epochstore.simulator.TrackingAllocator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -65,6 +82,64 @@ class QueryLimiterTest {
                     }
                 })
                 .isInstanceOf(RequestException.class);
+    }
+
+    @Test
+    void listingsOfADamagedContainerLeaveMemoryForThoseOfAHealthyOne() {
+        var simulation = new Simulation(1);
+        simulation.run(environment -> {
+            Scheduler scheduler = environment.scheduler();
+            var store = new SimulatedObjectStore(simulation);
+            var allocator = new TrackingAllocator();
+            var runtime = new ContainerRuntime(
+                    environment,
+                    BucketDirectory.ofSingleBucket(store.connect("a", environment, allocator)),
+                    allocator,
+                    new ClusterRecord(new UUID(1, 2), 2, List.of("bucket")),
+                    "a",
+                    ContainerConfig.DEFAULT);
+            Container previous = runtime.createContainer(0);
+            scheduler.await(previous.open(TakeoverHint.NONE));
+            scheduler.await(previous.createSegment("truck", RetentionPolicy.KEEP_ALL, 0));
+            String lastLogKey =
+                    "c0/E1/log/O" + (scheduler.await(previous.handOff()).logOffset() - 1);
+            store.getBackingStore().getObjects().remove(lastLogKey);
+            Container damaged = runtime.createContainer(0);
+            var _ = damaged.open(TakeoverHint.NONE);
+            Container healthy = runtime.createContainer(1);
+            scheduler.await(healthy.open(TakeoverHint.NONE));
+            scheduler.sleep(Duration.ofSeconds(100));
+            assertThat(damaged.getStatus().state()).isEqualTo(ContainerStatus.State.DAMAGED);
+
+            // Each container gets 20 listings per second for 30 s. Four other tenants send those of the damaged one.
+            List<CallMemory> tenants = Stream.generate(this::openCall).limit(4).toList();
+            List<Boolean> admissions = new ArrayList<>();
+            for (int index = 0; index < 600; index++) {
+                var _ = tryStartListing(tenants.get(index % tenants.size()), damaged);
+                admissions.add(tryStartListing(memory, healthy));
+                scheduler.sleep(Duration.ofMillis(50));
+            }
+            damaged.close();
+            healthy.close();
+
+            assertThat(admissions).startsWith(true);
+            KnownBug.expectFailure(
+                    "bug-damaged-container-holds-calls-budget",
+                    () -> assertThat(Collections.frequency(admissions, false))
+                            .as("refused listings")
+                            .isZero());
+        });
+    }
+
+    /** Starts a listing with the largest page size, and returns false if it is refused with {@code OVERLOADED}. */
+    private static boolean tryStartListing(CallMemory callMemory, Container container) {
+        try {
+            var _ = QueryLimiter.startQuery(callMemory, 1000, () -> container.listSegments("", "", 1000));
+            return true;
+        } catch (RequestException refusal) {
+            assertThat(refusal.getReason()).isEqualTo(ErrorReason.OVERLOADED);
+            return false;
+        }
     }
 
     private CallMemory openCall() {
