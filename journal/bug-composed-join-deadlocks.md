@@ -18,4 +18,4 @@ No sound fix was found. The client can see that its callback thread is parked, b
 
 **Cost.** A few small objects for each composed stage, and one more for each result.
 
-**Test.** `ConcurrentUseTest.callbackThatJoinsACombinedStageFails`. `callbackThatJoinsAllOfFails` is an expected failure.
+**Test.** `ConcurrentUseTest.callbackThatJoinsACombinedStageFails`. `callbackThatJoinsAllOfFails` and `callbackThatJoinsAnotherStageOfItsFutureDoesNotDeadlock` are expected failures.

@@ -4,7 +4,7 @@
 - **Symptom.** After the restore of an older backup, a damaged chunk was put back from a later backup, as documented. Reads returned discarded bytes, and `fsck` passed.
 - **Cause.** The takeover skipped only the epochs that a listing showed. `accept-restore` erased the epochs that ZooKeeper knew, and checksums cover the key but not the history.
 - **Fix.** The assignment keeps each container's highest discarded epoch, and the takeover skips all epochs up to its successor, which an unreported renewal may have claimed.
-- **Cost.** One permanent record, and one sequential PUT, for each discarded epoch.
+- **Cost.** One permanent record, and one sequential PUT, for each discarded epoch: 600 took over 20 s.
 - **Still open.** With an empty ZooKeeper, nothing knows the discarded epochs: a backup with and without a later history are the same input. Only a random
-  component in keys or checksums would help, and no released format has one. A `repair` that precedes the acceptance also claims the next epoch.
+  component in keys or checksums would help, and no released format has one. A `repair` before the first takeover, as a `DAMAGED` container needs, also claims the next epoch; no test covers that.
 - **Tests.** `StoreIdentityTest.acceptedRestoreReusesNoLogKeyOfTheDiscardedHistory`, and the expected failure `acceptedRestoreWithAnEmptyZooKeeperReusesNoLogKeyOfTheDiscardedHistory`.

@@ -121,11 +121,11 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Amazon S3 and the deployment files were never run | Open | Not tried. Tests of [MinIO under a power loss](bug-minio-power-loss.md) and of [SeaweedFS](bug-seaweedfs-power-loss.md) found losses |
 | Documented check on separate machines is of older code | Fixed | [The guarantees](../docs/guarantees.md) name its commit. It was not repeated |
 | **Gaps in the checks** | | |
-| `verify buckets` fails intermittently | Open | [One cause is fixed](bug-starting-node-exits.md). CI does not run it |
+| `verify buckets` fails intermittently | [Fixed](bug-starting-node-exits.md) | CI runs it |
 | Repair simulation with six buckets fails outside CI | [Fixed](bug-repair-restores-deleted-segment.md) | CI runs its three failing seeds |
 | Long simulations were not repeated | Open | In 497,000 takeovers of stored format 4, [eight of about 15,000 seeds failed](failing-simulation-seeds.md) |
-| Simulated client of large batches was changed | Open | A model's review found that the change hides the refusal above. It was not undone |
-| Refusals of a container that was damaged are excused | Open | A model's review accepted the case, but found that the excuse has no age limit |
+| Simulated client of large batches was changed | [Fixed](bug-large-batch-starves.md) | The change hid the refusal above, and is undone |
+| Refusals of a container that was damaged are excused | Fixed | The excuse now has an age limit, which [a model reviewed](changed-checks-review.md) |
 | Cluster simulation was narrowed | Fixed | The exemptions for broken links and failing log PUTs are removed. That of a controller without ZooKeeper [hid a bug](bug-failover-to-node-without-zookeeper.md), and now covers only entries that it cannot learn of |
 | Controller tests were deleted | No bug | A model's review found that their rules were removed, and that the replacement is tested |
 | Four checks excuse one more case | No bug | Reviewed when they changed; a model's review accepted three of them again |

@@ -482,6 +482,25 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void callbackThatJoinsAnotherStageOfItsFutureDoesNotDeadlock() throws Exception {
+        var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
+        var offset = result.thenApply(AppendResult::offset);
+        var started = new CompletableFuture<Void>();
+        var callback = result.thenRun(() -> {
+            started.complete(null);
+            offset.join();
+        });
+        nodeA.takeAppend().acknowledge(0);
+        started.join();
+
+        KnownBug.expectFailure(
+                "bug-composed-join-deadlocks",
+                () -> assertThat(callback.handle((value, failure) -> true)).succeedsWithin(Duration.ofSeconds(1)));
+        offset.complete(0L);
+        callback.join();
+    }
+
+    @Test
     void uploadWindowCountsAppendsThatStillLinger() throws Exception {
         reconnectClient(createConfig().setLinger(Duration.ofMillis(500)));
         SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
