@@ -7,9 +7,11 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ListedEpoch;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -401,6 +403,45 @@ class RestoredStoreRepairTest {
         fixture.cluster.sleepMillis(15_000);
         fixture.repairOnce();
         return fixture.getInfo().startOffset();
+    }
+
+    /** The lost table chunk is not the one with the counters. */
+    @Test
+    void lostTableChunkRestoresNoSegmentOfTheDiscardedSuccessor() {
+        long seedWithSmallTables = 1;
+        RepairCluster.runScenario(seedWithSmallTables, cluster -> {
+            var fixture = new RepairTest.Fixture(cluster);
+            for (int index = 0; index < 6; index++) {
+                cluster.await(
+                        fixture.owner.container().createSegment(index + "x".repeat(100), RetentionPolicy.KEEP_ALL, 0));
+                fixture.collectGarbage();
+            }
+            cluster.sleepMillis(30_000);
+            Map<String, byte[]> older = Map.copyOf(cluster.getObjects());
+            fixture.replaceOwner();
+            appendToLaterSegment(fixture);
+            long discardedId = cluster.await(fixture.owner.container().getSegmentInfo("later"))
+                    .segmentId();
+            restoreStore(fixture, older, Map.copyOf(cluster.getObjects()));
+            acceptRestore(fixture, 2);
+            fixture.owner.process().kill();
+            String tableKey = cluster.recoverVersion().journal().tables().stream()
+                    .filter(table -> Table.ofKey(table.firstKey()) != Table.COUNTERS)
+                    .findFirst()
+                    .orElseThrow()
+                    .key()
+                    .format();
+            fixture.damageObject(tableKey, InjectedDamage.Kind.DELETE);
+
+            fixture.repairOnce();
+
+            List<SegmentInfo> segments = cluster.await(fixture.owner.container().listSegments("", "", 100));
+            KnownBug.expectFailure(
+                    "bug-repair-recreates-discarded-segment",
+                    () -> assertThat(segments)
+                            .extracting(SegmentInfo::segmentId)
+                            .doesNotContain(discardedId));
+        });
     }
 
     /** The skipped epoch 3 continued an older backup than the one that is restored last. */
