@@ -8,3 +8,5 @@
   The channels for heartbeats and handoffs are unchanged.
 - **Cost.** Clients repeat the forwarded calls of a connection that stalls for that long.
 - **Test.** `RelayKeepaliveTest`.
+- **Regression, open and without a test.** An independent model tester found that at 100 to 200 kbit/s from relay to owner, the ping waits behind an append of
+  0.5 to 2 MB, which then fails after 20 s. The fix stays, since a silent connection is the more common fault.

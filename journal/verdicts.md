@@ -70,6 +70,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Move of a hot container stalls appends for 7 s | No bug | A missed latency target, within the bound of 30 s. Not traced |
 | One append of 51 s on an overloaded machine | Open | Not tried |
 | Many silent addresses delay a client's reconnection | [Fixed](bug-silent-addresses-delay-reconnection.md) | |
+| After a restore, two segments were absent until a second repair | Open | Seen once by a model tester, and not traced. A release of the quarantine in between might lose their bytes |
 | 40,000 concurrent reads exclude each node in turn | Open | Not reproduced in two runs with three real nodes and 256 containers, which shared six cores with the store and the clients. One excluded no node during the reads. In the other, with builds on the same cores, one node was excluded as unusable and one was failed over as silent. Only appends, not reads, protect a reported node whose heartbeats are late |
 | SIGTERM drains of 256 containers time out | No bug | On the same cluster with no idle CPU, one of four drains reached the documented limit of 25 s. Without load, a drain took 5 s |
 | Relay keeps a silent connection to the owner | [Fixed](bug-relay-keeps-silent-connection.md) | |
