@@ -39,6 +39,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage and races in a cluster of several buckets, where the copies of a slot differ. */
@@ -405,9 +406,10 @@ class LogCopyDamageTest {
         });
     }
 
+    /** The journal of an epoch of format 3 records no commit. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void repairRecoversTheSurvivingCopiesAfterTheLossOfTwoLogBuckets(int survivingBucket) {
+    @CsvSource({"1, true", "2, true", "3, true", "1, false", "2, false", "3, false"})
+    void repairRecoversTheSurvivingCopiesAfterTheLossOfTwoLogBuckets(int survivingBucket, boolean commitRecorded) {
         runScenario(cluster -> {
             SimulatedBuckets buckets = cluster.useBuckets(1, 3);
             Container owner = cluster.openContainer("owner");
@@ -417,7 +419,14 @@ class LogCopyDamageTest {
             cluster.append(owner, writer.newAppend(2, "two"));
             cluster.sleepMillis(1000);
             cluster.injectFault(request -> request.key().endsWith(".b" + survivingBucket), TRANSIENT_FAILURE);
+            List<String> journalKeys = cluster.findKeys("c3/E1/journal/");
             cluster.append(owner, writer.newAppend(3, "three"));
+            if (!commitRecorded) {
+                assertThat(cluster.getObjects()
+                                .keySet()
+                                .removeIf(key -> key.startsWith("c3/E1/journal/") && !journalKeys.contains(key)))
+                        .isTrue();
+            }
             List<Integer> lostBuckets =
                     Stream.of(1, 2, 3).filter(index -> index != survivingBucket).toList();
             assertThat(RetirementCheck.canLeaveWithoutRepair(openStore(cluster), cluster.environment, lostBuckets))
