@@ -7,7 +7,7 @@
   A takeover that follows a prefetch does not count, since it [reuses earlier reads](bug-claim-reuses-failed-prefetch.md). The simulation found that.
 - **Rejected.** A wait in `repair` would not cover an object that an operator puts back.
 - **Cost.** A request to a container with lasting damage fails after 1 to 4 s if the object is corrupt, and after 4 to 12 s if it is lost, instead of at once.
-  Meanwhile it [holds its charge of the calls budget](bug-damaged-container-holds-calls-budget.md).
+  A listing at first [held the charge of its whole page meanwhile](bug-damaged-container-holds-calls-budget.md).
 - **Tests.** `DamagedObjectTest.requestsDirectlyAfterARestoreSucceed`. `DamageIsContained` now requires that the node has not run undisturbed between the fault
   and a request that gets a permanent error, which 9 of 60 seeds violated. For a retryable error it permits 10 s. A first limit of 5 s failed in 4 of 400 seeds;
   the traced one waited for a bucket, which now counts as a disturbance.

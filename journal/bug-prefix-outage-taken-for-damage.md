@@ -6,5 +6,5 @@
 - **Fix:** the owner reads a key of an unused epoch of its container instead.
 - **Failed attempt:** it first read the fence of the chunk's own epoch. An independent model tester failed all GETs of one earlier epoch: that read then never
   ended, its compaction kept the node's budget, and no status named the chunks.
-- **Cost:** while all GETs of a container fail in one bucket, its compaction [keeps its memory](bug-failing-gets-hold-compaction-memory.md), as in an outage of that bucket.
+- **Cost:** while all GETs of a container failed in one bucket, its compaction kept its memory, until [a later fix](bug-failing-gets-hold-compaction-memory.md).
 - **Test:** `PersistentStoreFaultTest.readOutlastsAnOutageOfItsContainersPrefix` and `compactionEndsWhileAllGetsOfAnEarlierEpochFail`.

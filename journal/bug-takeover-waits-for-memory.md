@@ -19,11 +19,22 @@ Memory is finite, so a container whose headers exceed what is left of that still
 
 **Test.** `BlockedContainerTest.inheritedLogsThatCannotCheckpointStopNoOtherTakeover`.
 
+## A takeover whose PUTs failed held the reserve
+
+**Found by** independent model testers of that fix. On real nodes, 7 to 9 healthy, empty containers stayed closed for all 60 s of the fault.
+
+**Cause.** A takeover left the reserve only when it ended, and it retries its requests without a limit.
+
+**Fix.** A takeover that queues for the reserve preempts the one in it, if the store has answered none of that one's requests for the waiter's own delay. The preempted
+one is abandoned, and its delay doubles. So on a slow store the delays grow until they exceed its latency. The queue is ordered by delay, so a new takeover precedes those that keep failing.
+
+**Rejected.** A limit on the time in the reserve: a takeover that needs longer would never finish while others wait.
+
+**Cost.** Each failing takeover delays those that started with it by 2 to 4 s. Requests of over 2 s can cost a takeover in the reserve a few restarts.
+
+**Tests.** In `BlockedContainerTest`: `takeoverWhosePutsFailReleasesTheReserve`, `repeatedlyFailingTakeoversDoNotPrecedeANewOneInTheReserve` and `takeoversWithSlowPutsAllPassThroughTheReserve`.
+
 ## Still open
 
-Both cases need a stalled budget. Their tests are expected failures in `BlockedContainerTest`.
-
-- **A log that exceeds the reserve** waits without a bound, as described under the cost. Test: `logThatExceedsTheReserveIsTakenOverWhileOthersCannotCheckpoint`.
-- **A takeover whose PUTs fail holds the reserve,** because it leaves only when it ends, and retries its PUTs without a limit. Independent model testers of the fix found this:
-  on real nodes, 7 to 9 healthy, empty containers stayed closed for all 60 s of the fault. No fix was tried. One could abandon a takeover that has held the reserve for
-  some seconds while others queue for it. Test: `takeoverWhosePutsFailReleasesTheReserve`.
+While the budget is stalled, **a log that exceeds the reserve** waits without a bound. Its headers need heap that only a checkpoint of another container can free;
+a fix would have to drop the headers of served containers and read them back. Test: `BlockedContainerTest.logThatExceedsTheReserveIsTakenOverWhileOthersCannotCheckpoint`, an expected failure.

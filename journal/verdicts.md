@@ -41,8 +41,8 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | **Crashes and hangs** | | |
 | Starting node exits on temporary store errors | [Fixed](bug-starting-node-exits.md) | |
 | Heap with all budgets full | Not reproduced | A real node with the default memory, whose checkpoints failed, was sent three logs of 1.5 million appends to inherit, 224,000 subscriptions, 600 idle connections, 102,400 writers, and both tiny and 16 MiB appends. In that one run it charged 842 MB to appends, 94 to takeovers, 69 to calls and 32 to anonymous clients at once, and recovered. Table merges did not fill their share, and a log of 3.8 million appends could not be moved to it within 90 s. Its shares still do not cover the largest overdraft. [One table merge](bug-many-names-exhaust-heap.md) that exhausted it is fixed |
-| Takeovers wait for memory without a bound | [Partly open](bug-takeover-waits-for-memory.md) | Fixed for logs that fit a reserve. Reproduced in tests for larger ones, and behind a takeover whose PUTs fail |
-| Failing GETs of one container stop the compaction of others | [Partly open](bug-failing-gets-hold-compaction-memory.md) | [Fixed](bug-prefix-outage-taken-for-damage.md) for the GETs of one epoch. Reproduced in a test for those of a whole container; no fix tried |
+| Takeovers wait for memory without a bound | [Partly open](bug-takeover-waits-for-memory.md) | Fixed for logs that fit a reserve, also behind a takeover whose PUTs fail. Reproduced in a test for larger ones |
+| Failing GETs of one container stop the compaction of others | [Fixed](bug-failing-gets-hold-compaction-memory.md) | Its batches release their memory, and none starts until its prefix answers |
 | The takeover reserve opened one container every 3 s | [Fixed](bug-admissions-postpone-reserve.md) | |
 | Surviving 0.1.0 process blocks containers | [Fixed](bug-old-node-blocks-containers.md) | |
 | Calls exceed 30 s after a restart of all nodes | [Partly open](bug-restart-delays-add-up.md) | Each paused node costs 7 s instead of 12 s. The slow calls after successive crashes spanned two restarts of all nodes |
@@ -86,7 +86,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Transfers on a saturated link evict each other | [Partly open](bug-slow-transfers-evict-each-other.md) | Fixed for reads, and for appends on the frame transport |
 | One principal can delay all others | [Open](bug-principal-delays-others.md) | Reproduced in a test; no fix tried, except for [replays](bug-slow-replay-blocks-other-clients.md) |
 | Slow catch-ups exclude later ones | [Partly open](bug-slow-catch-ups-keep-permits.md) | They take turns, but from about 150 the wait exceeds 30 s. Reproduced in a test |
-| Listings of a damaged container exhaust the calls budget | [Open](bug-damaged-container-holds-calls-budget.md) | A regression of [the fix of a wrong answer](bug-damage-error-outlasts-repair.md), which stays. Reproduced in a test; no fix tried |
+| Listings of a damaged container exhaust the calls budget | [Fixed](bug-damaged-container-holds-calls-budget.md) | A page is charged only once its container serves |
 | One replay starves another | [Fixed](bug-replay-starves-other-replays.md) | Waiting replays get a reservation in rotation, and paused live subscriptions a third buffer |
 | Existing znodes keep their open ACLs | [Fixed](bug-existing-znodes-stay-open.md) | |
 | **Leaks and other promises** | | |

@@ -379,7 +379,7 @@ final class ContainerLifecycle {
         executor.schedule(reserveDelay, () -> {
             if (phase != Phase.TERMINATED && attempt.equals(transition)) {
                 if (node.takeoverBudget().getCompletedCount() == completedCount) {
-                    attempt.getScope().getTakeoverAccount().requestReserve();
+                    attempt.getScope().getTakeoverAccount().requestReserve(reserveDelay);
                 }
                 requestReserveIfStalled(attempt);
             }

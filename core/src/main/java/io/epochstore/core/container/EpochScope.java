@@ -51,12 +51,13 @@ final class EpochScope {
                 node.clusterId(),
                 containerId,
                 new BackoffRereader(environment, damage::containsObject, damage::addFailure));
-        takeoverObjects = new TakeoverObjectStore(objects, node.buckets(), environment.clock());
+        takeoverAccount = node.takeoverBudget().openAccount(loadBytesPerSecond);
+        takeoverObjects =
+                new TakeoverObjectStore(objects, node.buckets(), environment.clock(), takeoverAccount::recordResponse);
         var takeoverStore = new ContainerStore(
                 takeoverObjects, node.buckets(), node.clusterId(), containerId, Rereader.withBackoff(environment));
         tableStore =
                 new TableStore(store, tasks, node.blockCache(), node.config().table());
-        takeoverAccount = node.takeoverBudget().openAccount(loadBytesPerSecond);
         takeover = new Takeover(takeoverStore, environment, takeoverAccount, this::verifyJournalEnd);
     }
 

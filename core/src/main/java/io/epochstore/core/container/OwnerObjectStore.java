@@ -44,9 +44,12 @@ final class OwnerObjectStore extends ForwardingObjectStore {
         return delegate.createAsync(key, content, scheduler);
     }
 
-    /** Not translated, so that the caller can cancel the request. */
+    /** Not translated, so that the caller can cancel the request. The read of a probe key fails after one round. */
     @Override
     public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
+        if (isProbe(key)) {
+            return sessionForKey.apply(key).startRead(key, range, ATTEMPTS_PER_ROUND);
+        }
         return hasAttemptLimit(key)
                 ? sessionForKey.apply(key).startRead(key, range, ROUND_COUNT * ATTEMPTS_PER_ROUND)
                 : delegate.readAsync(key, range, scheduler);
@@ -77,14 +80,14 @@ final class OwnerObjectStore extends ForwardingObjectStore {
                 }
             }
             // Blocks throughout an outage of the bucket, which therefore fails only one round.
-            var _ = session.exists(getProbeKey(ChunkKey.parse(key).orElseThrow()));
+            ChunkKey chunk = ChunkKey.parse(key).orElseThrow();
+            var _ = session.exists(
+                    FenceKey.ofProbe(chunk.containerId(), chunk.bucket()).format());
         }
     }
 
-    /** Returns a key of the container and bucket of {@code chunk}, in an unused epoch, so that no damage can fail its GET. */
-    private static String getProbeKey(ChunkKey chunk) {
-        return FenceKey.ofJournal(chunk.containerId(), Integer.MAX_VALUE, chunk.bucket())
-                .format();
+    private static boolean isProbe(String key) {
+        return ChunkKey.parse(key).orElse(null) instanceof FenceKey fence && fence.isProbe();
     }
 
     /** Excludes the records and slots that decide fencing and commits. */

@@ -7,6 +7,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.LogReader;
 import io.epochstore.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Usage therefore stays within the capacity plus the needs of one container.
  *
  * <p>If checkpoints fail, the budget stops granting. One takeover at a time may then use a reserve beyond that bound. It never
- * waits there: if the reserve is too small, it must be abandoned.
+ * waits there: if the reserve is too small, it must be abandoned. So must one whose requests stay unanswered while others wait.
  */
 public final class TakeoverBudget {
     /** What a running takeover holds besides log headers: its epoch and journal probes, and the journal. */
@@ -65,7 +66,14 @@ public final class TakeoverBudget {
                     .thenComparing(account -> account.loadBytesPerSecond, Comparator.reverseOrder())
                     .thenComparingLong(account -> account.creationIndex));
 
-    private final Queue<Account> reserveQueue = new ArrayDeque<>();
+    /** Takeovers that were abandoned less often come first, so that failing ones do not delay each new one. */
+    private final NavigableSet<Account> reserveQueue =
+            new TreeSet<>(Comparator.<Account, Duration>comparing(account -> account.reserveDelay)
+                    .thenComparingLong(account -> account.reserveRequestIndex));
+
+    /** Counts the entries into the reserve, and the store's responses to the takeover in it. */
+    private long reserveProgressCount;
+
     private @Nullable Account runningInReserve;
     private long reserveUsedBytes;
     private long reserveHeaderBytes;
@@ -110,14 +118,14 @@ public final class TakeoverBudget {
     /** Returns the future of a grant from the reserve, or that of its refusal. */
     private synchronized @Nullable CompletableFuture<Void> pollReserveEvent() {
         while (runningInReserve == null && !reserveQueue.isEmpty()) {
-            reserveQueue.remove().enterReserveIfWaiting();
+            reserveQueue.removeFirst().enterReserveIfWaiting();
         }
         Account account = runningInReserve;
         if (account == null || account.reserveExceeded.isDone()) {
             return null;
         }
         Waiter waiter = account.waiters.peek();
-        if (!fitsReserve(0, waiter == null ? 0 : waiter.bytes())) {
+        if (account.preempted || !fitsReserve(0, waiter == null ? 0 : waiter.bytes())) {
             return account.reserveExceeded;
         }
         if (waiter == null) {
@@ -176,7 +184,11 @@ public final class TakeoverBudget {
         private final Map<LogKey, Long> headerBytes = new HashMap<>();
         private final CompletableFuture<Void> reserveExceeded = new CompletableFuture<>();
         private long admissionIndex = Long.MAX_VALUE;
+        private Duration reserveDelay = Duration.ZERO;
+        private long reserveRequestIndex = -1;
+        private long observedProgressCount;
         private long chargedBytes;
+        private boolean preempted;
         private boolean deferred;
         private boolean usesReserve;
         private boolean closed;
@@ -252,16 +264,38 @@ public final class TakeoverBudget {
             }
         }
 
-        /** If this takeover still waits when its turn comes, it continues in the reserve until {@link #endTakeover} or {@link #close}. */
-        public void requestReserve() {
+        /**
+         * If this takeover still waits when its turn comes, it continues in the reserve until {@link #endTakeover} or {@link #close}.
+         * A repeated call preempts the takeover in the reserve, if that has made no progress since the previous call.
+         *
+         * @param delay the interval between the calls, which grows each time that the container's takeover is abandoned
+         */
+        public void requestReserve(Duration delay) {
             update(() -> {
-                if (!usesReserve && !waiters.isEmpty() && !reserveQueue.contains(this)) {
-                    reserveQueue.add(this);
+                if (usesReserve || waiters.isEmpty()) {
+                    return;
                 }
+                if (!reserveQueue.contains(this)) {
+                    reserveDelay = delay;
+                    reserveRequestIndex = nextIndex++;
+                    reserveQueue.add(this);
+                } else if (runningInReserve != null
+                        && observedProgressCount == reserveProgressCount
+                        && mayEnterReserve()) {
+                    runningInReserve.preempted = true;
+                }
+                observedProgressCount = reserveProgressCount;
             });
         }
 
-        /** Returns a future that completes if this takeover needs more than the reserve. The caller must then close the account. */
+        /** Records that the store has answered a request of this takeover. */
+        public void recordResponse() {
+            synchronized (TakeoverBudget.this) {
+                reserveProgressCount += runningInReserve == this ? 1 : 0;
+            }
+        }
+
+        /** Returns a future that completes if this takeover exceeds the reserve, or is preempted. The caller must then close the account. */
         public CompletableFuture<Void> whenReserveExceeded() {
             return reserveExceeded;
         }
@@ -274,20 +308,31 @@ public final class TakeoverBudget {
             });
         }
 
-        private void enterReserveIfWaiting() {
-            long retainedBytes =
-                    headerBytes.values().stream().mapToLong(Long::longValue).sum();
-            if (!waiters.isEmpty()
+        /** Returns whether this takeover would fit if the one in the reserve had nothing but its headers. */
+        private boolean mayEnterReserve() {
+            long retainedBytes = sumHeaderBytes();
+            long preemptedBytes =
+                    runningInReserve == null ? 0 : runningInReserve.chargedBytes - runningInReserve.sumHeaderBytes();
+            return !waiters.isEmpty()
                     && overdrawn != this
                     && fitsReserve(
                             retainedBytes,
-                            chargedBytes - retainedBytes + waiters.element().bytes())) {
-                reserveHeaderBytes += retainedBytes;
+                            chargedBytes - retainedBytes + waiters.element().bytes() - preemptedBytes);
+        }
+
+        private long sumHeaderBytes() {
+            return headerBytes.values().stream().mapToLong(Long::longValue).sum();
+        }
+
+        private void enterReserveIfWaiting() {
+            if (mayEnterReserve()) {
+                reserveHeaderBytes += sumHeaderBytes();
                 running.remove(this);
                 queued.remove(this);
                 usesReserve = true;
                 reserveUsedBytes += chargedBytes;
                 runningInReserve = this;
+                reserveProgressCount++;
             }
         }
 

@@ -26,6 +26,7 @@ import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -104,7 +105,7 @@ class BlockedContainerTest {
             SimulatedBuckets buckets = cluster.useBuckets(1, 3);
             ObjectStore objects = cluster.store.connect("a", cluster.environment, cluster.allocator);
             BucketDirectory directory = buckets.openDirectory(objects, cluster.environment);
-            var takeoverObjects = new TakeoverObjectStore(objects, directory, cluster.environment.clock());
+            var takeoverObjects = new TakeoverObjectStore(objects, directory, cluster.environment.clock(), () -> {});
             String key = new LogKey(CONTAINER_ID, 1, 0, FAILED_BUCKET).format();
             var release = new CompletableFuture<Void>();
             cluster.sleepMillis(1000);
@@ -176,9 +177,60 @@ class BlockedContainerTest {
 
             var takeover = cluster.createContainer("b", CONTAINER_ID).open(TakeoverHint.NONE);
 
-            expectTakeoverToWaitForFaults(cluster, takeover);
+            cluster.sleepMillis(10_000);
+            assertThat(takeover).isCompleted();
+            cluster.clearFaults();
             cluster.await(failingTakeover);
         });
+    }
+
+    @Test
+    void repeatedlyFailingTakeoversDoNotPrecedeANewOneInTheReserve() {
+        runScenario(CONFIG, 1, cluster -> {
+            cluster.containerCount = CONTAINER_COUNT;
+            exhaustTakeoverBudget(cluster, /* failingKeyPattern= */ "c[01]/.*/pack/.*|c1[0-9]/.*");
+            List<CompletableFuture<ContainerStatus>> failingTakeovers = startTenTakeovers(cluster);
+            cluster.sleepMillis(600_000);
+
+            var takeover = cluster.createContainer("b", CONTAINER_ID).open(TakeoverHint.NONE);
+
+            cluster.sleepMillis(10_000);
+            assertThat(takeover).isCompleted();
+            cluster.clearFaults();
+            failingTakeovers.forEach(cluster::await);
+        });
+    }
+
+    @Test
+    void takeoversWithSlowPutsAllPassThroughTheReserve() {
+        runScenario(CONFIG, 2, cluster -> {
+            cluster.containerCount = CONTAINER_COUNT;
+            exhaustTakeoverBudget(cluster, /* failingKeyPattern= */ "c[01]/.*/pack/.*");
+            cluster.store.setFaultInjector(request -> {
+                if (request.operation() != StoreRequest.Operation.CREATE) {
+                    return new StoreFault.None();
+                }
+                return request.key().contains("/pack/")
+                        ? TestCluster.TRANSIENT_FAILURE
+                        : new StoreFault.Delay(Duration.ofSeconds(5));
+            });
+
+            List<CompletableFuture<ContainerStatus>> takeovers = startTenTakeovers(cluster);
+
+            cluster.sleepMillis(20_000);
+            assertThat(takeovers).anySatisfy(takeover -> assertThat(takeover).isNotDone());
+            cluster.sleepMillis(380_000);
+            assertThat(takeovers).allSatisfy(takeover -> assertThat(takeover).isCompleted());
+            cluster.clearFaults();
+        });
+    }
+
+    /** Opens containers 10 to 19 on node b. */
+    private static List<CompletableFuture<ContainerStatus>> startTenTakeovers(TestCluster cluster) {
+        return IntStream.range(10, 20)
+                .mapToObj(
+                        containerId -> cluster.createContainer("b", containerId).open(TakeoverHint.NONE))
+                .toList();
     }
 
     /** Makes node b inherit large logs of containers 0 and 1, while its PUTs of keys that match {@code failingKeyPattern} fail. */

@@ -171,9 +171,7 @@ class PersistentStoreFaultTest {
             var compaction = healthy.compactNow();
             cluster.sleepMillis(600_000);
 
-            KnownBug.expectFailure(
-                    "bug-failing-gets-hold-compaction-memory",
-                    () -> assertThat(compaction).isDone());
+            assertThat(compaction).isDone();
             cluster.clearFaults();
             cluster.await(blockedCompaction);
             cluster.await(compaction);

@@ -1,10 +1,15 @@
 package io.epochstore.server.rpc;
 
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.memory.CallMemory;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** Charges unary queries to the budget for calls. */
@@ -20,6 +25,19 @@ final class QueryLimiter {
     /** Starts {@code query}, whose result has up to {@code segmentCount} segments, or throws {@code OVERLOADED}. */
     static <T> CompletableFuture<T> startQuery(int segmentCount, Supplier<CompletableFuture<T>> query) {
         return startQuery(CallControl.getCurrent().getMemory(), segmentCount, query);
+    }
+
+    /**
+     * Starts a listing like {@link #startQuery}. A container that does not serve queues requests for seconds, so the page is
+     * then charged only after a listing of one segment has succeeded.
+     */
+    static CompletableFuture<List<SegmentInfo>> startListing(
+            CallMemory memory, Container container, String prefix, String afterName, int pageSize) {
+        IntFunction<CompletableFuture<List<SegmentInfo>>> listPage =
+                limit -> startQuery(memory, limit, () -> container.listSegments(prefix, afterName, limit));
+        return container.getStatus().state() == ContainerStatus.State.SERVING
+                ? listPage.apply(pageSize)
+                : listPage.apply(1).thenCompose(_ -> listPage.apply(pageSize));
     }
 
     static <T> CompletableFuture<T> startQuery(

@@ -36,6 +36,7 @@ import io.epochstore.protocol.v1.SetRetentionRequest;
 import io.epochstore.protocol.v1.TruncateSegmentRequest;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.listener.ServiceDefinitions;
 import io.epochstore.server.memory.AppendWindow;
@@ -249,8 +250,12 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                     ErrorReason.INVALID_ARGUMENT,
                     "page_size " + pageSize + " is outside the range 1 to " + ProtocolLimits.MAX_LIST_PAGE_SIZE);
         }
-        return QueryLimiter.startQuery(
-                pageSize, () -> container.listSegments(request.getNamePrefix(), request.getStartAfterName(), pageSize));
+        return QueryLimiter.startListing(
+                CallControl.getCurrent().getMemory(),
+                container,
+                request.getNamePrefix(),
+                request.getStartAfterName(),
+                pageSize);
     }
 
     private static RetentionPolicy toPolicy(RetentionLimits limits) {

@@ -11,7 +11,6 @@ import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ClusterRecord;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
@@ -123,18 +122,16 @@ class QueryLimiterTest {
             healthy.close();
 
             assertThat(admissions).startsWith(true);
-            KnownBug.expectFailure(
-                    "bug-damaged-container-holds-calls-budget",
-                    () -> assertThat(Collections.frequency(admissions, false))
-                            .as("refused listings")
-                            .isZero());
+            assertThat(Collections.frequency(admissions, false))
+                    .as("refused listings")
+                    .isZero();
         });
     }
 
     /** Starts a listing with the largest page size, and returns false if it is refused with {@code OVERLOADED}. */
     private static boolean tryStartListing(CallMemory callMemory, Container container) {
         try {
-            var _ = QueryLimiter.startQuery(callMemory, 1000, () -> container.listSegments("", "", 1000));
+            var _ = QueryLimiter.startListing(callMemory, container, "", "", 1000);
             return true;
         } catch (RequestException refusal) {
             assertThat(refusal.getReason()).isEqualTo(ErrorReason.OVERLOADED);

@@ -7,12 +7,23 @@ package io.epochstore.core.format.layout;
  * @param offset 0 for the journal, 1 for the log
  */
 public record FenceKey(int containerId, long epoch, long offset, int bucket) implements SystemChunkKey {
+    private static final long UNUSED_EPOCH = Integer.MAX_VALUE;
+
     public FenceKey {
         KeyCodec.checkFields(containerId, epoch, offset, bucket);
     }
 
     public static FenceKey ofJournal(int containerId, long epoch, int journalBucket) {
         return new FenceKey(containerId, epoch, 0, journalBucket);
+    }
+
+    /** Returns a key of an unused epoch, whose GET tests for an outage of the container's prefix: no damage can fail it. */
+    public static FenceKey ofProbe(int containerId, int bucket) {
+        return ofJournal(containerId, UNUSED_EPOCH, bucket);
+    }
+
+    public boolean isProbe() {
+        return epoch == UNUSED_EPOCH;
     }
 
     /** Returns the log's fence in the bucket of {@code copy}. */

@@ -12,6 +12,8 @@ import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.read.range.ExtentReader;
 import io.epochstore.core.write.checkpoint.SegmentOffset;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.TaskScope;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +31,8 @@ final class BatchInputs implements AutoCloseable {
     private static final Duration REACHABILITY_CHECK_INTERVAL = Duration.ofSeconds(5);
 
     private final MaintenanceContext context;
+    private final InputReachability reachability;
+    private final TaskScope rereadTasks;
     private final List<ExtentFetch> fetches = new ArrayList<>();
     private final Map<SegmentOffset, ExtentFetch> fetchesByStart = new HashMap<>();
 
@@ -36,13 +40,15 @@ final class BatchInputs implements AutoCloseable {
     @GuardedBy("this")
     private @Nullable Map<SegmentOffset, ByteBuf> rereadsByStart = new HashMap<>();
 
-    BatchInputs(MaintenanceContext context) {
+    BatchInputs(MaintenanceContext context, InputReachability reachability) {
         this.context = context;
+        this.reachability = reachability;
+        rereadTasks = new TaskScope(context.getScheduler());
     }
 
     /**
      * Reads the inputs of {@code batch}, and passes the verified content of each job to {@code onContent}. Blocks. Omits the jobs
-     * with an input that is damaged, truncated or in an unreachable bucket.
+     * with an input that is damaged, truncated or unreachable.
      *
      * @param onCorruption told of each damaged or lost input, by any task
      */
@@ -50,7 +56,7 @@ final class BatchInputs implements AutoCloseable {
             CompactionBatch batch,
             BiConsumer<CompactionJob, ExtentContent> onContent,
             Consumer<CorruptObjectException> onCorruption) {
-        if (!fetchExtents(batch)) {
+        if (!isReachable(batch) || !fetchExtents(batch)) {
             return;
         }
         List<CompactionJob> failedJobs = new ArrayList<>();
@@ -61,12 +67,14 @@ final class BatchInputs implements AutoCloseable {
                 .flatMap(job -> job.inputs().stream())
                 .filter(input -> joinInputs(new CompactionJob(List.of(input))).isEmpty())
                 .toList();
-        var _ = context.lookUpInParallel("compaction-reread", failedInputs, input -> rereadInput(input, onCorruption));
-        failedJobs.forEach(job -> joinInputs(job).ifPresent(content -> onContent.accept(job, content)));
+        if (failedInputs.isEmpty() || rereadInputs(batch, failedInputs, onCorruption)) {
+            failedJobs.forEach(job -> joinInputs(job).ifPresent(content -> onContent.accept(job, content)));
+        }
     }
 
     @Override
     public void close() {
+        rereadTasks.cancel();
         fetches.forEach(ExtentFetch::close);
         synchronized (this) {
             requireNonNull(rereadsByStart).values().forEach(ByteBuf::release);
@@ -74,7 +82,6 @@ final class BatchInputs implements AutoCloseable {
         }
     }
 
-    /** Returns false if a bucket became unreachable, since waiting for it would hold the node's compaction memory. */
     private boolean fetchExtents(CompactionBatch batch) {
         for (List<ChunkExtent> request : batch.reads().requests()) {
             fetches.add(new ExtentFetch(context.store(), context.getScheduler(), request));
@@ -84,12 +91,37 @@ final class BatchInputs implements AutoCloseable {
         }
         CompletableFuture<?> answered = CompletableFuture.allOf(
                 fetches.stream().map(ExtentFetch::whenAnswered).toArray(CompletableFuture<?>[]::new));
-        while (!context.getScheduler().awaitCompletion(answered, REACHABILITY_CHECK_INTERVAL)) {
-            if (!batch.jobs().stream().allMatch(job -> job.isReachable(context.store()))) {
+        return awaitWhileReachable(answered, batch);
+    }
+
+    private boolean rereadInputs(
+            CompactionBatch batch, List<ExtentRow> inputs, Consumer<CorruptObjectException> onCorruption) {
+        CompletableFuture<?> rereads = rereadTasks.fork(
+                "compaction-reread",
+                () -> context.lookUpInParallel(
+                        "compaction-reread",
+                        inputs,
+                        input -> rereadTasks.callBound(() -> rereadInput(input, onCorruption))));
+        if (!awaitWhileReachable(rereads, batch)) {
+            return false;
+        }
+        Futures.getCompleted(rereads);
+        return true;
+    }
+
+    /** Returns false if an input becomes unreachable, since waiting for it would hold the node's compaction memory. */
+    private boolean awaitWhileReachable(CompletableFuture<?> reads, CompactionBatch batch) {
+        while (!context.getScheduler().awaitCompletion(reads, REACHABILITY_CHECK_INTERVAL)) {
+            if (!isReachable(batch)) {
                 return false;
             }
+            batch.jobs().forEach(reachability::startProbes);
         }
         return true;
+    }
+
+    private boolean isReachable(CompactionBatch batch) {
+        return batch.jobs().stream().allMatch(reachability::isReachable);
     }
 
     private Optional<ExtentContent> joinInputs(CompactionJob job) {
@@ -109,7 +141,7 @@ final class BatchInputs implements AutoCloseable {
 
     /** Reads an extent as a query does, which repeats a failed read and records damage. Returns whether it was readable. */
     private boolean rereadInput(ExtentRow input, Consumer<CorruptObjectException> onCorruption) {
-        var reader = new ExtentReader(context.store(), context.getScheduler());
+        var reader = new ExtentReader(context.store(), rereadTasks);
         try {
             // An extent that was truncated after planning may have been collected.
             Optional<ByteBuf> bytes = context.host()

@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 /** Executes one batch: reads and verifies its inputs, uploads its outputs, and resolves its intents. Confined to one task at a time. */
 final class BatchRewriter {
     private final MaintenanceContext context;
+    private final InputReachability reachability;
     private final ByteBufAllocator allocator;
     private final MemoryBudget budget;
     private final Consumer<CorruptObjectException> onCorruption;
@@ -51,11 +52,13 @@ final class BatchRewriter {
      */
     BatchRewriter(
             MaintenanceContext context,
+            InputReachability reachability,
             ByteBufAllocator allocator,
             MemoryBudget budget,
             List<SegmentChunkKey> keys,
             Consumer<CorruptObjectException> onCorruption) {
         this.context = context;
+        this.reachability = reachability;
         this.allocator = allocator;
         this.budget = budget;
         this.onCorruption = onCorruption;
@@ -71,7 +74,7 @@ final class BatchRewriter {
         List<Output> uploaded = new ArrayList<>();
         try (charge) {
             ChunkUploads uploads = createUploads();
-            try (var inputs = new BatchInputs(context)) {
+            try (var inputs = new BatchInputs(context, reachability)) {
                 inputs.readContents(
                         batch,
                         (job, content) -> uploads.startConsumingUpload(startJob(job), content, charge::recordSentBytes),
@@ -107,7 +110,7 @@ final class BatchRewriter {
     /** Keeps the inputs until the end. Each key gets the same content as before, in case its first upload took effect. */
     private List<UploadedChunk> repeatUploads(CompactionBatch batch) {
         try (var _ = new BatchCharge(batch, budget, context.getScheduler());
-                var inputs = new BatchInputs(context)) {
+                var inputs = new BatchInputs(context, reachability)) {
             ChunkUploads uploads = createUploads();
             inputs.readContents(
                     batch, (job, content) -> uploads.startUpload(startJob(job), List.of(content)), onCorruption);

@@ -35,6 +35,7 @@ final class CompactionRound {
     private static final long MAX_DEFERRED_CHUNKS = 4;
 
     private final MaintenanceContext context;
+    private final InputReachability reachability;
     private final ByteBufAllocator allocator;
     private final MemoryBudget budget;
     private final CompactionSettings settings;
@@ -49,12 +50,14 @@ final class CompactionRound {
     /** Creates a round whose batches are published with {@code urgency}. */
     CompactionRound(
             MaintenanceContext context,
+            InputReachability reachability,
             ByteBufAllocator allocator,
             MemoryBudget budget,
             CompactionSettings settings,
             Mode mode,
             Urgency urgency) {
         this.context = context;
+        this.reachability = reachability;
         this.allocator = allocator;
         this.budget = budget;
         this.settings = settings;
@@ -146,7 +149,7 @@ final class CompactionRound {
         } catch (ObjectStoreException | CorruptObjectException planningFailure) {
             failure.set(planningFailure);
         }
-        if (jobs.removeIf(job -> !job.isReachable(context.store())) && mode == Mode.ALL) {
+        if (jobs.removeIf(job -> !reachability.isReachable(job)) && mode == Mode.ALL) {
             failure.set(new ContainerException(
                     ErrorCode.OVERLOADED, "an input of the compaction is in an unreachable bucket"));
         }
@@ -178,7 +181,7 @@ final class CompactionRound {
     private void startBatch(
             CompactionBatch batch, List<SegmentChunkKey> keys, Consumer<CorruptObjectException> onCorruption) {
         Scheduler scheduler = context.getScheduler();
-        var rewriter = new BatchRewriter(context, allocator, budget, keys, onCorruption);
+        var rewriter = new BatchRewriter(context, reachability, allocator, budget, keys, onCorruption);
         hasStartedBatches = true;
         var charge = new BatchCharge(batch, budget, scheduler);
         batchTasks.add(scheduler.forkAction("compaction-batch", () -> {

@@ -38,6 +38,7 @@ public final class Compactor {
     private final CompactionMemory memory;
     private final CompactionSettings settings;
     private final MaintenanceLoop loop;
+    private final InputReachability reachability;
     private volatile CompactionBacklog backlog = new CompactionBacklog(0, 0, 0, 0);
 
     // Confined to the loop's task.
@@ -60,6 +61,7 @@ public final class Compactor {
         this.memory = memory;
         this.settings = settings;
         this.loop = new MaintenanceLoop("compaction", RequestClass.COMPACTION, context);
+        this.reachability = new InputReachability(context.store(), context.getScheduler());
     }
 
     /** Starts the periodic rounds, which end with the environment's scheduler. */
@@ -137,7 +139,8 @@ public final class Compactor {
         boolean isDeferred = !isFirstRound && mode == Mode.DUE && CompactionRound.isSmall(segments, settings);
         isFirstRound = false;
         Urgency urgency = isDeferred ? Urgency.NEXT_CHECKPOINT : Urgency.IMMEDIATE;
-        var round = new CompactionRound(context, allocator, memory.getCompactionBudget(), settings, mode, urgency);
+        var round = new CompactionRound(
+                context, reachability, allocator, memory.getCompactionBudget(), settings, mode, urgency);
         Set<Long> knownSkippedIds = Sets.union(skippedSegmentIds, round.getSkippedSegmentIds());
         if (segments.isEmpty()) {
             round.compactSegments(segments);
