@@ -1,9 +1,14 @@
-# A 403 from the only log bucket discards the owner's copy of the log (open)
+# A 403 from the only log bucket discarded the owner's copy of the log
 
-- **Found by** the model that fixed [the renewal after the loss of a log bucket](bug-renewal-discards-lost-log.md). Reproduced in a simulated test.
-- **Symptom:** the only log bucket loses its objects, and answers a log PUT with 403. The acknowledged appends since the last checkpoint are lost, although a running owner had them.
+- **Found by** the model that fixed [the renewal after the loss of a log bucket](bug-renewal-discards-lost-log.md).
+- **Symptom:** the only log bucket lost its objects, and answered a log PUT with 403. The acknowledged appends since the last checkpoint were lost, although a running owner had them.
   Step 1 of [the procedure for that loss](../docs/buckets.md#loss-of-the-only-log-bucket) can cause this 403.
-- **Cause:** a rejected log PUT terminates the container at once, which releases the live log in its memory.
-- **Fix:** none was tried. The owner would have to checkpoint its committed log before it terminates.
-- **Test:** `LogCopyDamageTest.ownerKeepsItsLogIfItsLostLogBucketRejectsAPut` is an expected failure. Its assertion holds with a transient error instead of the 403,
-  or if no append follows the denial.
+- **Cause:** a rejected log PUT terminated the container at once, which released the live log in its memory. A PUT without an answer could have the same effect:
+  the controller may move a stalled container after 6 s, and a periodic checkpoint takes up to 15 s to start.
+- **Fix:** after a rejected log PUT, the owner checkpoints its committed log, and only then terminates. Meanwhile it behaves as if the PUT were unanswered, so no rule of the log changes.
+  It does not wait for a checkpoint that a damaged table blocks, or that a handoff has stopped. It also checkpoints as soon as a majority of its log buckets is unreachable, which takes about 2 s.
+- **Rejected:** repeating the PUT without limit, since a 403 may be particular to one node.
+- **Cost:** the takeover after a rejected log PUT starts one checkpoint later. An outage of the log buckets causes one checkpoint in each container.
+- **Limit:** an owner that crashes or hands off before that checkpoint still loses the only copy. `repair` then reports and seals its segments.
+- **Tests:** in `LogCopyDamageTest`: `ownerKeepsItsLogIfItsLostLogBucketRejectsAPut`, `ownerCheckpointsBeforeALostLogBucketCausesItsFailover` and
+  `rejectedLogPutEndsAHandoffThatHasStoppedTheCheckpoints`.

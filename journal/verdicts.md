@@ -103,7 +103,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A chunk bucket that has lost only its identity must be restored or given up whole | [Open](bug-chunk-bucket-without-identity.md) | Reproduced in a test; no fix tried |
 | An added bucket's endpoint could not change | [Open](bug-added-bucket-endpoint-change.md) | A fix lost data, and was undone |
 | An owner that left a lost log bucket discarded the last copy of its log | [Fixed](bug-renewal-discards-lost-log.md) | |
-| A 403 from the only log bucket discards the owner's copy of the log | [Open](bug-rejected-log-put-discards-log.md) | Reproduced in a test; no fix tried |
+| A 403 from the only log bucket discards the owner's copy of the log | [Fixed](bug-rejected-log-put-discards-log.md) | So is a failover during that bucket's outage |
 | A restore of one bucket drops a whole epoch | [Fixed](bug-restore-drops-collected-epoch.md) | [Unless](bug-restore-discards-epoch-silently.md) its journal was partly copied, or none of its chunks survives |
 | After a restore, the audit deletes an earlier epoch's only copy | [Fixed](bug-audit-deletes-earlier-epoch-copy.md) | |
 | `repair` restores discarded bytes after the loss of a table chunk | [Partly open](bug-repair-restores-discarded-bytes.md) | Open if a repair preceded the acceptance, or the restored journal is lost. The latter is reproduced in a test |

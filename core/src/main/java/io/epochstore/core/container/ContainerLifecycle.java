@@ -488,6 +488,7 @@ final class ContainerLifecycle {
         placementCheck = executor.schedule(interval, () -> {
             schedulePlacementCheck(current);
             current.updateJournalReachability(node.buckets());
+            current.checkpointIfLogUnreachable(node.buckets());
             if (current.getPlacement().isOutdated(node.buckets())) {
                 renewEpoch(current);
             }

@@ -69,6 +69,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final SuspectIntervalRecorder suspectIntervals;
     private final BackgroundWork background;
     private final CompletableFuture<Void> journalFull = new CompletableFuture<>();
+    private final CompletableFuture<Void> checkpointsStopped = new CompletableFuture<>();
     private volatile boolean isJournalUnreachable;
 
     EpochOwner(
@@ -248,6 +249,19 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         commands.processQueue();
     }
 
+    /** A bucket that refuses a PUT may have lost its objects, so the committed log leaves memory only by a checkpoint. */
+    @Override
+    public void onLogFailed(Throwable cause) {
+        if (cause instanceof ObjectStoreException) {
+            CompletableFuture<Void> checkpointed = checkpointNow().acceptEither(checkpointsStopped, _ -> {});
+            Futures.addListener(
+                    context.getScheduler().forkAction("await-last-checkpoint", () -> awaitUnlessBlocked(checkpointed)),
+                    () -> context.failureHandler().accept(cause));
+        } else {
+            context.failureHandler().accept(cause);
+        }
+    }
+
     @Override
     public void onLiveLogFull() {
         checkpointer.requestCheckpoint();
@@ -277,6 +291,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     List<Command<?>> stopAccepting() {
         checkpointer.close();
         publisher.close();
+        checkpointsStopped.complete(null);
         return commands.takeUnapplied();
     }
 
@@ -311,6 +326,15 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         EpochPlacement placement = getPlacement();
         isJournalUnreachable = !placement.logBuckets().contains(placement.journalBucket())
                 && !buckets.isReachable(placement.journalBucket());
+    }
+
+    /** Unreachable buckets may be lost, and the stalled commits can end this epoch before its next periodic checkpoint. */
+    void checkpointIfLogUnreachable(BucketDirectory buckets) {
+        EpochPlacement placement = getPlacement();
+        if (buckets.isReachable(placement.journalBucket())
+                && EpochPlacement.isMajorityLost(placement.logBuckets(), bucket -> !buckets.isReachable(bucket))) {
+            checkpointer.requestCheckpoint();
+        }
     }
 
     EpochPlacement getPlacement() {

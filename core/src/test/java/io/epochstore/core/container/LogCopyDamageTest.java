@@ -23,7 +23,6 @@ import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.core.tools.inspect.StoredSegment;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -382,8 +381,47 @@ class LogCopyDamageTest {
             cluster.repairContainer(buckets);
 
             String text = cluster.readAll(cluster.openContainer("next"), writer);
-            KnownBug.expectFailure(
-                    "bug-rejected-log-put-discards-log", () -> assertThat(text).startsWith("one"));
+            assertThat(text).startsWith("one");
+        });
+    }
+
+    @Test
+    void ownerCheckpointsBeforeALostLogBucketCausesItsFailover() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 1);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.await(owner.checkpointNow());
+            cluster.append(owner, writer.newAppend(1, "one"));
+            buckets.loseBucket(1);
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+            cluster.injectFault(request -> request.key().endsWith(".b1"), TRANSIENT_FAILURE);
+            var _ = cluster.startAppend(owner, writer.newAppend(2, "two"));
+            cluster.sleepMillis(5500);
+            owner.close();
+
+            buckets.replaceLostBucket();
+            cluster.clearFaults();
+            cluster.repairContainer(buckets);
+
+            assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void rejectedLogPutEndsAHandoffThatHasStoppedTheCheckpoints() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.injectFault(request -> request.key().contains("/log/"), TRANSIENT_FAILURE);
+            var _ = cluster.startAppend(owner, writer.newAppend(1, "one"));
+            cluster.sleepMillis(1000);
+            var _ = owner.handOff();
+            cluster.sleepMillis(100);
+
+            cluster.injectFault(request -> request.key().contains("/log/"), REJECTION);
+
+            cluster.assertFailedWith(owner, ObjectStoreException.class);
         });
     }
 

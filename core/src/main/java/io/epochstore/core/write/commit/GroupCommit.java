@@ -284,7 +284,7 @@ public final class GroupCommit implements EpochLog.Source {
 
     @Override
     public void onFailed(Throwable cause) {
-        context.failureHandler().accept(cause);
+        listener.onLogFailed(cause);
     }
 
     /**
