@@ -100,7 +100,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | `repair` ignores an unreferenced copy after a restore | [Fixed](bug-repair-ignores-unreferenced-copies.md) | |
 | A backup that overlapped `bucket add` or `replace` could not be restored | [Fixed](bug-bucket-change-during-backup.md) | |
 | The loss of an added chunk bucket had no recovery | [Fixed](bug-lost-chunk-bucket.md) | |
-| A chunk bucket that has lost only its identity must be restored or given up whole | [Open](bug-chunk-bucket-without-identity.md) | Reproduced in a test; no fix tried |
+| A chunk bucket that has lost only its identity must be restored or given up whole | [Fixed](bug-chunk-bucket-without-identity.md) | `repair` copies its intact chunks after the retirement |
 | An added bucket's endpoint could not change | [Open](bug-added-bucket-endpoint-change.md) | A fix lost data, and was undone |
 | An owner that left a lost log bucket discarded the last copy of its log | [Fixed](bug-renewal-discards-lost-log.md) | |
 | A 403 from the only log bucket discards the owner's copy of the log | [Fixed](bug-rejected-log-put-discards-log.md) | So is a failover during that bucket's outage |

@@ -31,8 +31,13 @@ init {
   if :: is_repair = 0 :: skip fi;
 #endif
   log_fenced = !shares_bucket;
-  /* The chunks of each checkpoint may have been in the lost bucket. */
+  /* The chunks of each checkpoint may have been in the lost bucket. A repair copies any number that survive there. */
   recovered_count = (shares_bucket || collected_count == stored_count -> 0 : stored_count);
+  do
+  :: d_step { is_repair && recovered_count < stored_count -> recovered_count++ }
+  :: true -> break
+  od;
+  skip;
 #ifndef MUTANT_LOST_JOURNAL_UNREPORTED
   segments_sealed = is_repair;
 #endif

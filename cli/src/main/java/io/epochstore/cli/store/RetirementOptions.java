@@ -44,7 +44,7 @@ final class RetirementOptions {
     @Option(
             names = "--lost",
             description =
-                    "An added chunk bucket, the only log bucket, or two of three, are gone for good: retire them at once, and give up the data that only they have. Then run 'epochstore repair'.")
+                    "An added chunk bucket, the only log bucket, or two of three, are gone for good: retire them at once, and give up the data that only they have. Then run 'epochstore repair', which copies the chunks that a chunk bucket still has.")
     private boolean lost;
 
     boolean isLost() {

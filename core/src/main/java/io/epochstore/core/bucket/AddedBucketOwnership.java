@@ -1,5 +1,7 @@
 package io.epochstore.core.bucket;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Origin;
@@ -7,10 +9,12 @@ import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.BucketRecord.State;
 import io.epochstore.core.format.layout.BucketRecords;
 import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.IncompatibleStoreException;
 import io.epochstore.core.format.layout.OwnerRecord;
 import io.epochstore.core.format.layout.OwnerRecord.Lineage;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
@@ -23,7 +27,9 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a copy of the format buckets from the added buckets of the original, whose URIs the copied bucket record
@@ -70,12 +76,46 @@ final class AddedBucketOwnership {
         Optional<OwnerRecord> store = indexes.isEmpty() ? Optional.empty() : readStoreOwner();
         Map<Origin, Boolean> hasOrigin = new HashMap<>();
         return indexes.stream()
-                .filter(index -> {
-                    AddedBucket entry = buckets.findAddedBucket(index).orElseThrow();
-                    return (store.isPresent() && !store.get().matchesStoreId(entry.storeId()))
-                            || !hasOrigin.computeIfAbsent(entry.origin(), firstBucket::hasOrigin);
-                })
+                .filter(index -> isUnrelocated(
+                        buckets.findAddedBucket(index).orElseThrow(),
+                        store,
+                        origin -> hasOrigin.computeIfAbsent(origin, firstBucket::hasOrigin)))
                 .toList();
+    }
+
+    private static boolean isUnrelocated(AddedBucket entry, Optional<OwnerRecord> store, Predicate<Origin> hasOrigin) {
+        return (store.isPresent() && !store.get().matchesStoreId(entry.storeId())) || !hasOrigin.test(entry.origin());
+    }
+
+    /**
+     * Returns the bucket of {@code entry}, which needs no identity, if it answers a listing and GETs. Returns empty for the bucket
+     * of another store, whose history may have other bytes under the same keys. Writes nothing.
+     */
+    Optional<ObjectStore> openRetiredBucket(AddedBucket entry) {
+        boolean isUnrelocated = isUnrelocated(entry, readStoreOwner(), firstBucket::hasOrigin);
+        try {
+            checkArgument(!isUnrelocated, "this store is a copy or was restored, and has not relocated that bucket");
+            ObjectStore bucket = openBucket(entry);
+            var _ = bucket.list("", null);
+            checkArgument(!hasAnotherIdentity(entry, bucket), "it has the identity of another bucket");
+            verifyOwner(entry, bucket);
+            return Optional.of(bucket);
+        } catch (ObjectStoreException | IncompatibleStoreException | IllegalArgumentException failure) {
+            LoggerFactory.getLogger(AddedBucketOwnership.class)
+                    .warn("All chunks in the retired bucket {} count as lost: {}", entry.uri(), failure.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private boolean hasAnotherIdentity(AddedBucket entry, ObjectStore bucket) {
+        try {
+            return !new BucketRecords(bucket, cluster)
+                    .readIdentity(bucket)
+                    .orElse(entry.id())
+                    .equals(entry.id());
+        } catch (CorruptObjectException _) {
+            return false;
+        }
     }
 
     /** Throws {@link BucketOwnershipException} if {@code bucket}, which {@code entry} names, records another owner. */

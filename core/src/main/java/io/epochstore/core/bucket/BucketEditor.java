@@ -170,8 +170,8 @@ public final class BucketEditor {
     }
 
     /**
-     * Retires those of {@code indexes} that are chunk buckets, or whose record a restored store lacks, and gives up their
-     * objects. No container can leave such a bucket without a repair, so there is nothing to wait for.
+     * Retires those of {@code indexes} that are chunk buckets, or whose record a restored store lacks.
+     * No container can leave such a bucket without a repair, so there is nothing to wait for.
      */
     public void retireLostChunkBuckets(List<Integer> indexes) {
         var _ = updateRecord((base, buckets) -> {

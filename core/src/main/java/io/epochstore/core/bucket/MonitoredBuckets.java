@@ -199,6 +199,11 @@ public final class MonitoredBuckets implements BucketDirectory {
         return getEntry(index).monitor();
     }
 
+    @Override
+    public Optional<ObjectStore> openRetiredBucket(int index) {
+        return record.findAddedBucket(index).flatMap(ownership::openRetiredBucket);
+    }
+
     /** Omits the log buckets that are down, since the cluster works without one. A later listing finds their orphans. */
     @Override
     public List<Integer> getListedBuckets() {

@@ -55,6 +55,35 @@ class BucketOwnershipTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyDoesNotReadTheRetiredBucketOfTheOriginal(boolean isFormat3) {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, isFormat3);
+            fixture.copyBucket(ORIGINAL, "copy");
+            fixture.getObjects("extra").clear();
+            List.of("copy", ORIGINAL)
+                    .forEach(store -> fixture.createEditor(List.of(store)).retireLostChunkBuckets(List.of(1)));
+
+            assertThat(fixture.startNode(List.of("copy")).openRetiredBucket(1)).isEmpty();
+            assertThat(fixture.startNode().openRetiredBucket(1)).isPresent();
+            assertThat(fixture.getObjects("extra")).isEmpty();
+        });
+    }
+
+    @Test
+    void originalDoesNotReadARetiredBucketThatACopyHasTakenOver() {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, false);
+            fixture.copyBucket(ORIGINAL, "copy");
+            fixture.createEditor(List.of("copy")).relocateBucket(1, "extra", true, () -> {});
+            fixture.getObjects("extra").remove("cluster");
+            fixture.editor.retireLostChunkBuckets(List.of(1));
+
+            assertThat(fixture.startNode().openRetiredBucket(1)).isEmpty();
+        });
+    }
+
     @Test
     void onlyOneOfTwoStoresAddsABucket() {
         runScenario(1, fixture -> {

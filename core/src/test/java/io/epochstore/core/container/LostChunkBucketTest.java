@@ -5,6 +5,7 @@ import static io.epochstore.core.container.TestCluster.CONTAINER_ID;
 import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
@@ -15,12 +16,13 @@ import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,9 +159,121 @@ class LostChunkBucketTest {
             CompletableFuture<String> read =
                     cluster.environment.scheduler().fork("read", () -> cluster.readAll(next, writer));
             cluster.sleepMillis(30_000);
-            KnownBug.expectFailure(
-                    "bug-chunk-bucket-without-identity", () -> assertThat(read).isCompletedWithValue(expectedText));
+            assertThat(read).isCompletedWithValue(expectedText);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 0, true, false",
+        "0, 1, true, false",
+        "0, 6, true, false",
+        "0, 6, true, true",
+        "0, 20, true, true",
+        "0, 0, false, false",
+        "0, 6, false, true",
+        "1, 6, true, true",
+        "3, 6, false, true"
+    })
+    void repairCopiesEveryAcknowledgedByteOutOfARetiredBucket(
+            int logBucketCount, int checkpointCount, boolean losesJournal, boolean collectsLog) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, logBucketCount);
+            buckets.addChunkBucket();
+            int lostBucket = logBucketCount + 1;
+            String suffix = ".b" + lostBucket;
+            Container owner = openWithJournalIn(cluster, bucket -> bucket == lostBucket);
+            Writer writer = cluster.createSegment(owner, "a");
+            var expectedText = new StringBuilder();
+            for (int index = 0; index < checkpointCount + 3; index++) {
+                cluster.append(owner, writer.newAppend(index + 1, index + ","));
+                expectedText.append(index).append(',');
+                if (index < checkpointCount) {
+                    cluster.await(owner.checkpointNow());
+                    if (collectsLog) {
+                        cluster.await(owner.collectNow());
+                    }
+                }
+            }
+            owner.close();
+            if (!losesJournal) {
+                openWithJournalIn(cluster, bucket -> bucket != lostBucket).close();
+            }
+            cluster.sleepMillis(1000);
+            List<String> expectedKeys = cluster.findKeys(suffix);
+
+            buckets.retireLostChunkBucket(lostBucket);
+            cluster.repairContainer(buckets);
+
+            assertThat(cluster.findKeys(suffix)).isEqualTo(expectedKeys);
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(suffix));
+            Container next = cluster.openContainer("next");
+            assertThat(cluster.readAll(next, writer)).isEqualTo(expectedText.toString());
+            assertThat(cluster.openStoredSegment("a").getSegment().segmentId()).isEqualTo(writer.segmentId());
+            // The bucket may have lost its last slots together with its identity.
+            assertThat(cluster.await(next.getSegmentInfo(writer.segmentId())).sealed())
+                    .isEqualTo(losesJournal);
+            assertThat(runFsck(cluster, buckets).problems()).isEmpty();
+        });
+    }
+
+    @Test
+    void repairCommitsNothingWhileAChunkOfAnAnsweringBucketFails() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            buckets.addChunkBucket();
+            Container owner = openWithJournalIn(cluster, bucket -> bucket == 1);
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.append(owner, writer.newAppend(1, "one"));
+            owner.close();
+            buckets.retireLostChunkBucket(1);
+            cluster.store.setFaultInjector(
+                    request -> request.key().endsWith(".b1") ? TRANSIENT_FAILURE : new StoreFault.None());
+
+            assertThatThrownBy(() -> cluster.repairContainer(buckets)).hasMessageContaining("the retired bucket 1");
+
+            cluster.store.setFaultInjector(_ -> new StoreFault.None());
+            cluster.repairContainer(buckets);
+            assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void repairGivesUpARetiredBucketThatDoesNotAnswer() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            Container first = cluster.openContainer("first");
+            Writer writer = cluster.createSegment(first, "a");
+            cluster.append(first, writer.newAppend(1, "one"));
+            cluster.await(first.checkpointNow());
+            first.close();
+            buckets.addChunkBucket();
+            Container owner = openWithJournalIn(cluster, bucket -> bucket == 1);
+            cluster.append(owner, writer.newAppend(2, "two"));
+            owner.close();
+            buckets.retireLostChunkBucket(1);
+            buckets.loseBucket(1);
+
+            cluster.repairContainer(buckets);
+
+            Container next = cluster.openContainer("next");
+            assertThat(cluster.readAll(next, writer)).isEqualTo("one");
+            assertCompleteOrSealed(cluster, next, writer, 6);
+        });
+    }
+
+    private static Container openWithJournalIn(TestCluster cluster, IntPredicate isExpectedBucket) {
+        while (true) {
+            Container owner = cluster.createContainer(
+                    "owner" + cluster.findKeys("/epoch/").size(), CONTAINER_ID);
+            cluster.sleepMillis(5000);
+            cluster.await(owner.open(TakeoverHint.NONE));
+            if (isExpectedBucket.test(
+                    cluster.createInspector().getVersion().journal().placement().journalBucket())) {
+                return owner;
+            }
+            owner.close();
+        }
     }
 
     private static CompletableFuture<Void> denyBucketAndHoldCreates(TestCluster cluster, String suffix, String nodeId) {

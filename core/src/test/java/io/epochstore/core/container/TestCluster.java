@@ -12,6 +12,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.BucketDirectory;
@@ -170,10 +171,10 @@ final class TestCluster {
 
     void repairContainer(SimulatedBuckets buckets) {
         ObjectStore objects = store.connect("repair", environment, allocator);
-        BucketDirectory directory = buckets.openDirectory(objects, environment);
+        MonitoredBuckets directory = buckets.openDirectory(objects, environment);
         sleepMillis(1000);
         var options = new RepairOptions(FsckOptions.FULL, List.of(), false, false);
-        new Repair(objects, directory, CLUSTER, environment, options, _ -> CONTAINER_ID)
+        new Repair(directory.openRetryingStore(), directory, CLUSTER, environment, options, _ -> CONTAINER_ID)
                 .repairContainers(List.of(CONTAINER_ID), _ -> {});
     }
 

@@ -3,7 +3,6 @@ package io.epochstore.core.simulation;
 import io.epochstore.core.bucket.BucketConnector;
 import io.epochstore.core.bucket.BucketEditor;
 import io.epochstore.core.bucket.MonitoredBuckets;
-import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.BucketRecord.State;
@@ -118,7 +117,7 @@ public final class SimulatedBuckets {
     }
 
     /** Returns the directory of a node that reaches the objects of all containers through {@code objects}. */
-    public BucketDirectory openDirectory(ObjectStore objects, Environment node) {
+    public MonitoredBuckets openDirectory(ObjectStore objects, Environment node) {
         var directory =
                 new MonitoredBuckets(cluster, openFormatBuckets(objects, node), createConnector(objects, node), node);
         // After a failure, the node starts with an old record and finds the later ones at a tick.

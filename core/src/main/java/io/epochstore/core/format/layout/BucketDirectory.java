@@ -2,6 +2,7 @@ package io.epochstore.core.format.layout;
 
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.ObjectStore;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -36,6 +37,14 @@ public interface BucketDirectory extends BucketLayout {
      * record which this process has yet to read.
      */
     ObjectStore getBucket(int index);
+
+    /**
+     * Returns what remains of the retired bucket {@code index}, with bounded retries, only for the GETs and listings of a repair.
+     * Returns empty if it does not answer, or may belong to another store. Blocks.
+     */
+    default Optional<ObjectStore> openRetiredBucket(int index) {
+        return Optional.empty();
+    }
 
     /** Returns an active chunk bucket, chosen by health and load, or {@link #HASHED} for the only format bucket. */
     int chooseChunkBucket();

@@ -26,7 +26,7 @@ public record BucketRecord(int number, int formatBucketCount, List<AddedBucket> 
         ACTIVE,
         /** Nothing new is placed in it. */
         RETIRING,
-        /** Nothing references it, or it is lost. It gets no more requests. */
+        /** Nothing references it, or it is lost. Only a repair still reads it. */
         RETIRED
     }
 

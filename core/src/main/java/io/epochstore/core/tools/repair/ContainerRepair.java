@@ -152,6 +152,7 @@ final class ContainerRepair {
 
     private Rebuild.Result rebuildLatestEpoch(RepairContext context, Diagnosis diagnosis) {
         long epoch = JournalSalvage.findLatestEpoch(context);
+        context.includeRetiredChunks(epoch);
         Set<String> unreliableKeys = new HashSet<>();
         while (true) {
             try {

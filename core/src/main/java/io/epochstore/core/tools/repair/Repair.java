@@ -9,8 +9,13 @@ import io.epochstore.core.tools.inspect.ToolObjectStore;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
+import io.epochstore.runtime.Scheduler;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
@@ -32,6 +37,7 @@ public final class Repair {
     private final RepairOptions options;
     private final ToIntFunction<String> containerOfName;
     private final RepairProgress progress = new RepairProgress();
+    private final Map<Integer, CompletableFuture<Optional<ObjectStore>>> retiredBuckets = new ConcurrentHashMap<>();
 
     /** Creates a repair of {@code objects}, which must retry transient failures. */
     public Repair(
@@ -86,10 +92,18 @@ public final class Repair {
     private RepairContext createContext(int containerId) {
         return new RepairContext(
                 new ContainerStore(objects, buckets, cluster.clusterId(), containerId, Rereader.NONE),
+                this::openRetiredBucket,
                 environment,
                 options.dryRun(),
                 progress,
                 name -> containerOfName.applyAsInt(name) == containerId);
+    }
+
+    /** All containers share one attempt, which may take the whole timeout of a request. */
+    private Optional<ObjectStore> openRetiredBucket(int index) {
+        Scheduler scheduler = environment.scheduler();
+        return scheduler.await(retiredBuckets.computeIfAbsent(
+                index, _ -> scheduler.fork("open-retired-bucket", () -> buckets.openRetiredBucket(index))));
     }
 
     private Fsck createCheck() {

@@ -13,6 +13,7 @@ import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.objectstore.ListPage;
+import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
 import java.util.Comparator;
@@ -26,6 +27,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -35,6 +37,7 @@ final class RepairContext {
     private static final int MAX_CONCURRENT_REQUESTS = 16;
     private static final int MAX_KEYS_IN_MESSAGE = 10;
 
+    private final RetiredChunks retiredChunks;
     private final AbsenceRecorder absences;
     private final ContainerStore store;
     private final Environment environment;
@@ -50,11 +53,13 @@ final class RepairContext {
 
     RepairContext(
             ContainerStore store,
+            IntFunction<Optional<ObjectStore>> retiredBuckets,
             Environment environment,
             boolean dryRun,
             RepairProgress progress,
             Predicate<String> routesToContainer) {
-        absences = new AbsenceRecorder(store.objects());
+        retiredChunks = new RetiredChunks(store, retiredBuckets);
+        absences = new AbsenceRecorder(retiredChunks);
         var rereader = new BackoffRereader(environment, confirmedKeys::contains, failure -> {
             confirmedKeys.add(failure.getKey());
             absences.confirmAbsence(failure.getKey());
@@ -165,6 +170,17 @@ final class RepairContext {
             }
             cursor = page.nextCursor();
         } while (cursor != null);
+        retiredChunks.listChunks(prefix, action);
+    }
+
+    /** Adds the {@link RetiredChunks} to all later GETs and listings. */
+    void includeRetiredChunks(long latestEpoch) {
+        retiredChunks.includeChunks(latestEpoch, damage.keySet(), () -> readEpochRecord(latestEpoch));
+    }
+
+    /** Returns whether {@code key} is in a retired chunk bucket, where no node reads it. */
+    boolean isRetired(ChunkKey key) {
+        return retiredChunks.isRetired(key.bucket());
     }
 
     /** Lists the keys that differ from {@code key} only in their last component. */

@@ -50,7 +50,7 @@ final class SourceResolver {
         this.restorePoints = restorePoints;
         this.discardedChunks = discardedChunks;
         this.spareChunks = spareChunks;
-        this.isUnreliable = isUnreliable.or(context::isDamaged);
+        this.isUnreliable = isUnreliable.or(context::isDamaged).or(context::isRetired);
         this.reader =
                 new RangeReader(context.getStore(), context.getEnvironment().scheduler());
     }
