@@ -83,7 +83,11 @@ public final class BucketRouter implements ObjectStore {
     /** Lists the buckets one after another. */
     @Override
     public ListPage list(String prefix, @Nullable String cursor) {
-        Cursor position = cursor == null ? new Cursor(0, null) : parseCursor(cursor);
+        Cursor position = cursor == null
+                ? new Cursor(0, null)
+                : parseCursor(cursor)
+                        .orElseThrow(() -> new ObjectStoreException(
+                                ObjectStoreException.Kind.REJECTED, "invalid list cursor " + cursor));
         int index = position.bucketIndex();
         List<Integer> listed = layout.getListedBuckets();
         ListPage page = listed.contains(index)
@@ -93,6 +97,19 @@ public final class BucketRouter implements ObjectStore {
                 ? Optional.of(new Cursor(index, page.nextCursor()))
                 : listed.stream().filter(other -> other > index).findFirst().map(other -> new Cursor(other, null));
         return new ListPage(page.objects(), next.map(Cursor::format).orElse(null));
+    }
+
+    /** Returns the index of the bucket that has the page at {@code cursor}, or 0 for an invalid cursor. */
+    public static int locateCursor(@Nullable String cursor) {
+        return Optional.ofNullable(cursor)
+                .flatMap(BucketRouter::parseCursor)
+                .map(Cursor::bucketIndex)
+                .orElse(0);
+    }
+
+    /** Returns the cursor of the first page of bucket {@code index}, which need not exist. */
+    public static String formatFirstCursor(int index) {
+        return new Cursor(index, null).format();
     }
 
     /** Returns the latest estimate, since after a suspension only a bucket that has responded again has a current one. */
@@ -120,13 +137,13 @@ public final class BucketRouter implements ObjectStore {
         }
     }
 
-    private static Cursor parseCursor(String text) {
+    private static Optional<Cursor> parseCursor(String text) {
         String[] parts = text.split(":", 2);
         Integer index = Ints.tryParse(parts[0]);
         if (index == null || index < 0 || index >= BucketLayout.MAX_BUCKETS) {
-            throw new ObjectStoreException(ObjectStoreException.Kind.REJECTED, "invalid list cursor " + text);
+            return Optional.empty();
         }
-        return new Cursor(index, parts.length == 2 ? parts[1] : null);
+        return Optional.of(new Cursor(index, parts.length == 2 ? parts[1] : null));
     }
 
     private record Cursor(int bucketIndex, @Nullable String bucketCursor) {

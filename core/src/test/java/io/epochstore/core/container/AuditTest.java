@@ -10,7 +10,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.simulation.SimulatedBuckets;
-import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.scheduler.SchedulerSettings;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
@@ -75,13 +75,36 @@ class AuditTest {
                     cluster.getObjects().put(FIRST_ORPHAN, new byte[1]);
 
                     cluster.sleepMillis(1_800_000);
-                    KnownBug.expectFailure(
-                            "bug-failing-listing-stops-audit",
-                            () -> assertThat(cluster.findKeys(FIRST_ORPHAN)).isEmpty());
+                    assertThat(cluster.findKeys(FIRST_ORPHAN)).isEmpty();
 
                     buckets.setDeniedListings(Set.of());
                     cluster.sleepMillis(1_800_000);
                     assertThat(cluster.findKeys(FIRST_ORPHAN)).isEmpty();
+                });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"REJECTED", "TRANSIENT"})
+    void auditPassesBucketsWhoseListingsFailAndReturnsToThem(ObjectStoreException.Kind failureKind) {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+                    cluster.openContainer("a").close();
+                    Container owner = cluster.openContainer("b");
+                    cluster.await(owner.collectNow());
+                    buckets.setFailingListings(Set.of(0, 2), failureKind);
+                    addObjects(cluster, List.of("c3/E1/log/O100.b1", "c3/E1/log/O100.b2", "c3/E1/log/O100.b3"));
+
+                    CompletableFuture<Void> requested = owner.auditNow(1, TOKEN);
+                    cluster.sleepMillis(1_500_000);
+                    assertThat(cluster.findKeys("log/O100")).containsExactly("c3/E1/log/O100.b2");
+                    assertThat(requested).isCompletedExceptionally();
+
+                    buckets.setFailingListings(Set.of(), failureKind);
+                    cluster.sleepMillis(60_000);
+                    assertThat(cluster.findKeys("log/O100")).isEmpty();
                 });
     }
 

@@ -81,6 +81,7 @@ public final class SimulatedBuckets {
     private final Map<Integer, Duration> clockSkews = new HashMap<>();
     private int lossyBucket = NO_BUCKET;
     private Set<Integer> bucketsWithDeniedListings = Set.of();
+    private ObjectStoreException.Kind listingFailureKind = ObjectStoreException.Kind.REJECTED;
     private final Map<String, byte[]> lostClusterObjects = new HashMap<>();
     private TemporaryFault temporaryFault = NO_FAULT;
 
@@ -209,7 +210,12 @@ public final class SimulatedBuckets {
     }
 
     public void setDeniedListings(Set<Integer> buckets) {
+        setFailingListings(buckets, ObjectStoreException.Kind.REJECTED);
+    }
+
+    public void setFailingListings(Set<Integer> buckets, ObjectStoreException.Kind failureKind) {
         bucketsWithDeniedListings = buckets;
+        listingFailureKind = failureKind;
     }
 
     /** Makes {@code bucket} report a time that is {@code skew} ahead, whatever the skew of the store's clock. */
@@ -361,7 +367,7 @@ public final class SimulatedBuckets {
         public ListPage list(String prefix, @Nullable String cursor) {
             applyFault();
             if (bucketsWithDeniedListings.contains(index)) {
-                throw new ObjectStoreException(ObjectStoreException.Kind.REJECTED, "injected denial of a listing");
+                throw new ObjectStoreException(listingFailureKind, "injected denial of a listing");
             }
             ListPage page = delegate.list(prefix, cursor);
             return new ListPage(

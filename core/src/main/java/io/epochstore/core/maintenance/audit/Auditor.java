@@ -1,5 +1,7 @@
 package io.epochstore.core.maintenance.audit;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.epochstore.core.api.AuditStatus;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
@@ -13,6 +15,7 @@ import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
 import io.epochstore.core.write.checkpoint.Urgency;
 import io.epochstore.objectstore.ListPage;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Parallel;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Schedules the search for chunks that a late PUT re-created after their deletion. Thread-safe.
@@ -43,6 +47,7 @@ public final class Auditor {
 
     private final MaintenanceContext context;
     private final GcSettings settings;
+    private final AuditListings bucketListings;
     private final OrphanScanner scanner;
     private final MaintenanceLoop loop;
     private volatile AuditStatus status = AuditStatus.NONE;
@@ -50,10 +55,14 @@ public final class Auditor {
     /** Confined to the loop. At its first pass, the epoch has collected none of its own chunks. */
     private boolean firstPass = true;
 
+    /** Confined to the loop. The progress in the other buckets while some fail. It is never saved, so those miss no audit. */
+    private @Nullable AuditState partialState;
+
     public Auditor(MaintenanceContext context, GcSettings settings) {
         this.context = context;
         this.settings = settings;
-        this.scanner = new OrphanScanner(context);
+        this.bucketListings = new AuditListings(context.store().objects(), context.getScheduler());
+        this.scanner = new OrphanScanner(context, bucketListings);
         this.loop = new MaintenanceLoop("audit", context);
     }
 
@@ -89,18 +98,35 @@ public final class Auditor {
     private Duration runPass() {
         Optional<AuditState> stored = readState();
         AuditState state = stored.orElseGet(this::createState);
-        List<Duration> delays = settings.fencedEpochAuditDelays();
-        var next = new AuditState(
-                IntStream.range(0, delays.size())
-                        .mapToObj(index -> advanceStage(state.getStage(index), delays.get(index)))
-                        .toList(),
-                advanceRotation(state.rotation()),
-                advanceRequests(state.requests()));
+        AuditState next;
+        try {
+            AuditState scheduled = advanceSchedules(state);
+            next = new AuditState(scheduled.stages(), scheduled.rotation(), advanceRequests(state.requests()));
+        } catch (ObjectStoreException failure) {
+            if (bucketListings.hasFailedBuckets()) {
+                partialState = bucketListings.callWithoutFailedBuckets(
+                        () -> advanceSchedules(requireNonNullElse(partialState, state)));
+                firstPass = false;
+            }
+            throw failure;
+        }
+        bucketListings.clearFailedBuckets();
+        partialState = null;
         if (stored.isEmpty() || !next.equals(state)) {
             writeState(next);
         }
         firstPass = false;
         return computeIdleDelay(next).plus(MIN_PASS_DELAY);
+    }
+
+    private AuditState advanceSchedules(AuditState state) {
+        List<Duration> delays = settings.fencedEpochAuditDelays();
+        return new AuditState(
+                IntStream.range(0, delays.size())
+                        .mapToObj(index -> advanceStage(state.getStage(index), delays.get(index)))
+                        .toList(),
+                advanceRotation(state.rotation()),
+                state.requests());
     }
 
     private Duration computeIdleDelay(AuditState state) {

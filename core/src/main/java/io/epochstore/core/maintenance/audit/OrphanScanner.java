@@ -12,6 +12,7 @@ import io.epochstore.core.format.metadata.QuarantineRow;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.write.checkpoint.Urgency;
+import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Parallel;
@@ -38,11 +39,13 @@ final class OrphanScanner {
 
     private final MaintenanceContext context;
     private final ContainerStore store;
+    private final AuditListings listings;
 
     /** Epoch records are immutable, so an owner reads each intact one at most once. */
     private final Map<Long, Boolean> skippedByEpoch = new ConcurrentHashMap<>();
 
-    OrphanScanner(MaintenanceContext context) {
+    OrphanScanner(MaintenanceContext context, AuditListings listings) {
+        this.listings = listings;
         this.context = context;
         this.store = context.store();
     }
@@ -82,16 +85,16 @@ final class OrphanScanner {
                 prefix -> auditPrefix(epochPrefix + prefix));
     }
 
-    /** Audits the page at the saved {@code cursor}, or the first page if the store rejects that cursor as too old. */
+    /** Audits the page at the saved {@code cursor}, or the first page of its bucket if that rejects the cursor as too old. */
     ListPage resumeListing(String prefix, @Nullable String cursor) {
         ListPage page;
         try {
-            page = store.objects().list(prefix, cursor);
+            page = listings.listPage(prefix, cursor);
         } catch (ObjectStoreException failure) {
             if (cursor == null || failure.isRetryable()) {
                 throw failure;
             }
-            page = store.objects().list(prefix, null);
+            page = listings.listPage(prefix, BucketRouter.formatFirstCursor(BucketRouter.locateCursor(cursor)));
         }
         return auditPage(page);
     }
@@ -99,7 +102,7 @@ final class OrphanScanner {
     private void auditPrefix(String prefix) {
         String cursor = null;
         do {
-            cursor = auditPage(store.objects().list(prefix, cursor)).nextCursor();
+            cursor = auditPage(listings.listPage(prefix, cursor)).nextCursor();
         } while (cursor != null);
     }
 
