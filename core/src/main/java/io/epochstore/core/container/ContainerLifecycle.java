@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * OPENING      queued        SERVING: the epoch is claimed. DAMAGED: the takeover needs a damaged object
  * DAMAGED      refused       SERVING: the periodic takeover succeeds, after a restore of the object or a repair
  * SERVING      served        HANDING_OFF: handOff. RENEWING: the journal is full, or the placement outdated
- * RENEWING     queued        SERVING: the instance has handed the container to itself. DAMAGED: as above
+ * RENEWING     queued        SERVING: the instance has handed the container to itself, or abandoned that. DAMAGED: as above
  * HANDING_OFF  refused       TERMINATED: the next epoch is granted, or this one sealed
  * TERMINATED   refused       none
  * </pre>
@@ -491,8 +491,22 @@ final class ContainerLifecycle {
             current.checkpointIfLogUnreachable(node.buckets());
             if (current.getPlacement().isOutdated(node.buckets())) {
                 renewEpoch(current);
+            } else if (phase == Phase.RENEWING
+                    && !node.buckets().isReachable(current.getPlacement().journalBucket())
+                    && !current.whenJournalFull().isDone()) {
+                abandonRenewal(current);
             }
         });
+    }
+
+    /** An epoch cannot end with a slot in flight, but it can serve. It has granted nothing, since {@code current} is still open. */
+    private void abandonRenewal(EpochOwner current) {
+        LOG.info("Container {} postpones its renewal until the bucket of its journal is reachable", containerId);
+        replaceTransition();
+        renewalStarted = false;
+        phase = Phase.SERVING;
+        current.resumeServing();
+        dispatchQueued();
     }
 
     /** Hands the container to this instance. Without a prefetch, the log headers come from memory, up to a grant's size. */
@@ -531,10 +545,16 @@ final class ContainerLifecycle {
         phase = nextPhase;
         List<Command<?>> unapplied = current.stopAccepting();
         unapplied.forEach(this::dispatchCommand);
-        continueAfter(current.stopWriting(refusal), stopped -> {
-            closeOwner();
-            onStopped.accept(stopped);
+        EpochTransition attempt = transition;
+        continueAfter(current.stopWriting(), stopped -> {
+            if (attempt.equals(transition)) {
+                closeOwner();
+                onStopped.accept(stopped);
+            }
         });
+        if (nextPhase == Phase.HANDING_OFF) {
+            current.refuseOpenChunk(refusal);
+        }
     }
 
     /** If the record is unreadable, nobody knows whose it is, so only an ordinary takeover may follow. */

@@ -69,7 +69,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final SuspectIntervalRecorder suspectIntervals;
     private final BackgroundWork background;
     private final CompletableFuture<Void> journalFull = new CompletableFuture<>();
-    private final CompletableFuture<Void> checkpointsStopped = new CompletableFuture<>();
+    private CompletableFuture<Void> checkpointsStopped = new CompletableFuture<>();
     private volatile boolean isJournalUnreachable;
 
     EpochOwner(
@@ -295,9 +295,9 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         return commands.takeUnapplied();
     }
 
-    /** Writes the open chunk, stops the log and the journal for good, and waits until their issued slots have committed. */
-    CompletableFuture<EpochTransition.StoppedEpoch> stopWriting(ContainerException refusal) {
-        CompletableFuture<Void> answered = commands.drain(refusal);
+    /** Writes the open chunk, stops the log and the journal, and waits until their issued slots have committed. */
+    CompletableFuture<EpochTransition.StoppedEpoch> stopWriting() {
+        CompletableFuture<Void> answered = commands.drain();
         EpochLog epochLog = log.getEpochLog();
         return CompletableFuture.allOf(answered, epochLog.stopWriting())
                 // A log slot may need a journal record to commit.
@@ -313,6 +313,24 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                                     nameVersions.listMinimumVersions());
                         },
                         context.executor());
+    }
+
+    /** After {@link #stopWriting}: fails the requests that got no log slot, which otherwise wait for {@link #close}. */
+    void refuseOpenChunk(ContainerException refusal) {
+        log.refuseOpenChunk(refusal);
+    }
+
+    /**
+     * Undoes {@link #stopAccepting} and {@link #stopWriting}, whose result the caller must ignore. Not permitted after {@link
+     * #refuseOpenChunk}, since the cached rows contain the refused operations.
+     */
+    void resumeServing() {
+        checkpointsStopped = new CompletableFuture<>();
+        context.journal().resumeWriting();
+        log.getEpochLog().resumeWriting();
+        publisher.resumePublishing();
+        checkpointer.resumeCheckpoints();
+        commands.resumeProcessing();
     }
 
     /** A late checkpoint may only be slow, so such containers may together hold as much of {@code budget} as a single one may. */

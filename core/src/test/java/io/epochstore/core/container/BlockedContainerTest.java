@@ -5,6 +5,8 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
@@ -315,6 +317,55 @@ class BlockedContainerTest {
             release.complete(null);
             cluster.sleepMillis(20_000);
             assertThat(owner.getStatus().epoch()).isGreaterThan(1);
+        });
+    }
+
+    /** The 40 appends exceed the log's window, so that the renewal finds an open chunk. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void ownerServesIfItsJournalBucketFailsAfterItsRenewalHasStoppedTheEpoch(int pendingCount) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("a");
+            TestCluster.Writer writer = cluster.createSegment(owner, "truck");
+            var releaseLog = new CompletableFuture<Void>();
+            var releaseLastCopy = new CompletableFuture<Void>();
+            cluster.store.setFaultInjector(request -> {
+                if (request.operation() != StoreRequest.Operation.CREATE) {
+                    return new StoreFault.None();
+                }
+                if (request.key().contains("/log/")) {
+                    return new StoreFault.Hold(request.key().endsWith(".b3") ? releaseLastCopy : releaseLog);
+                }
+                return releaseLog.isDone() ? TestCluster.TRANSIENT_FAILURE : new StoreFault.None();
+            });
+            buckets.addChunkBucket();
+            List<CompletableFuture<Long>> appends = new ArrayList<>();
+            while (appends.size() < pendingCount) {
+                appends.add(cluster.startAppend(owner, writer.newAppend(appends.size() + 1, "x")));
+                cluster.sleepMillis(50);
+            }
+            cluster.sleepMillis(8000);
+            appends.add(cluster.startAppend(owner, writer.newAppend(pendingCount + 1, "y")));
+            CompletableFuture<?> query = owner.getSegmentInfo("truck");
+            cluster.sleepMillis(1000);
+            assertThat(query).as("queued by the renewal").isNotDone();
+
+            // A slot whose last copy is late starts a journal record.
+            buckets.loseBucket(0);
+            releaseLog.complete(null);
+            cluster.sleepMillis(1000);
+            releaseLastCopy.complete(null);
+            cluster.sleepMillis(5000);
+            assertThat(appends).allMatch(CompletableFuture::isDone);
+            assertThat(cluster.await(appends.getLast())).isEqualTo(pendingCount);
+
+            buckets.restoreBucket();
+            cluster.clearFaults();
+            cluster.sleepMillis(20_000);
+            assertThat(owner.getStatus().epoch()).isGreaterThan(1);
+            owner.close();
+            assertThat(cluster.readAll(cluster.openContainer("b"), writer)).isEqualTo("x".repeat(pendingCount) + "y");
         });
     }
 

@@ -79,7 +79,7 @@ public final class JournalWriter {
 
     /**
      * Starts no further record, and returns the last version once the record in flight has committed. Queued and later
-     * submissions never complete. Call it once.
+     * submissions complete only after {@link #resumeWriting}.
      */
     public CompletableFuture<JournalState> stopWriting() {
         var lastVersion = new CompletableFuture<JournalState>();
@@ -88,6 +88,14 @@ public final class JournalWriter {
             writeQueued();
         });
         return lastVersion;
+    }
+
+    /** Undoes {@link #stopWriting}, whose result the caller must ignore. */
+    public void resumeWriting() {
+        executor.execute(() -> {
+            stopped = null;
+            writeQueued();
+        });
     }
 
     /**

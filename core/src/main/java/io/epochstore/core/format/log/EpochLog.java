@@ -106,7 +106,7 @@ public final class EpochLog implements AutoCloseable {
     /** The permit of each bucket that has been requested and not yet used. */
     private final Map<Integer, CompletableFuture<Void>> permits = new HashMap<>();
 
-    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private CompletableFuture<Void> stopped = new CompletableFuture<>();
     private long committedOffset;
     private long nextOffset;
 
@@ -157,11 +157,18 @@ public final class EpochLog implements AutoCloseable {
         pullChunks();
     }
 
-    /** Pulls no further chunk, for good. The result completes when every issued slot has committed. */
+    /** Pulls no further chunk. The result completes when every issued slot has committed. */
     public CompletableFuture<Void> stopWriting() {
         stopping = true;
         pullChunks();
         return stopped;
+    }
+
+    /** Undoes {@link #stopWriting}, whose result does not complete afterwards. */
+    public void resumeWriting() {
+        stopping = false;
+        stopped = new CompletableFuture<>();
+        pullChunks();
     }
 
     /** Releases the uncommitted chunks and ends all callbacks. PUTs in flight may still take effect. Idempotent. */

@@ -155,6 +155,12 @@ public final class Checkpointer implements AutoCloseable {
         timer.cancel();
     }
 
+    /** Undoes {@link #close}, and checkpoints the whole live log. */
+    public void resumeCheckpoints() {
+        closed = false;
+        requestCheckpoint();
+    }
+
     private void startDueCheckpoints() {
         if (closed) {
             return;

@@ -132,6 +132,12 @@ public final class Publisher implements AutoCloseable {
         timer.cancel();
     }
 
+    /** Undoes {@link #close}. */
+    public void resumePublishing() {
+        closed = false;
+        publishNow();
+    }
+
     private void startDueWork() {
         if (closed) {
             return;

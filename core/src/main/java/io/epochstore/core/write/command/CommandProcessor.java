@@ -160,10 +160,16 @@ public final class CommandProcessor {
         return unapplied;
     }
 
-    /** After {@link #takeUnapplied()}: commits what can get a log slot now, and fails the rest with {@code refusal}. */
-    public CompletableFuture<Void> drain(ContainerException refusal) {
+    /** After {@link #takeUnapplied()}: commits what can get a log slot now. */
+    public CompletableFuture<Void> drain() {
         checkState(stopped, "epoch %s still accepts commands", context.epoch());
-        return log.drain(refusal);
+        return log.drain();
+    }
+
+    /** Undoes {@link #takeUnapplied()}, whose commands the caller submits again. */
+    public void resumeProcessing() {
+        stopped = false;
+        scheduleProcessing();
     }
 
     /** Fails every unanswered command. Idempotent. */

@@ -287,15 +287,16 @@ public final class GroupCommit implements EpochLog.Source {
         listener.onLogFailed(cause);
     }
 
-    /**
-     * Writes the open chunk if a slot is available, or else fails its requests with {@code refusal}. Returns a future
-     * that completes when all written chunks have committed. No request may be applied afterwards.
-     */
-    public CompletableFuture<Void> drain(ContainerException refusal) {
+    /** Writes the open chunk if a slot is available, and returns a future that completes when all written chunks have committed. */
+    public CompletableFuture<Void> drain() {
         writeIfSlotAvailable();
-        failGroup(takeOpenGroup(), refusal);
         drained = inFlight.isEmpty() ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
         return drained;
+    }
+
+    /** Fails the requests of the open chunk with {@code refusal}. No request may be applied afterwards. */
+    public void refuseOpenChunk(ContainerException refusal) {
+        failGroup(takeOpenGroup(), refusal);
     }
 
     /** Fails the requests of written chunks with {@code OUTCOME_UNKNOWN}, and all others with {@code refusal}. */
@@ -307,7 +308,7 @@ public final class GroupCommit implements EpochLog.Source {
         while (!inFlight.isEmpty()) {
             failGroup(inFlight.removeFirst(), unknown);
         }
-        failGroup(takeOpenGroup(), refusal);
+        refuseOpenChunk(refusal);
         unconfirmed.forEach(request -> request.fail(refusal));
         unconfirmed.clear();
     }
