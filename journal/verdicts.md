@@ -24,7 +24,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A container stays closed after a lossless repair | [Fixed](bug-lossless-repair-needs-seals.md) | Unless every record that shows the checkpoint's end is lost |
 | Retention continues after an acknowledged pause | [Fixed](bug-truncation-after-pause.md) | |
 | Older resumption supersedes a retention pause | No bug in a release | It takes a pause by a build that writes only to ZooKeeper. Every release, from 0.1.0 on, merges the stored update count at its start and before each update, and then stores the pause. [A superseded pause fails](bug-truncation-after-pause.md) |
-| Two equally wrong clocks | [Partly open](bug-shared-clock-error.md) | Open for a node that starts after the step |
+| Two equally wrong clocks | [Partly open](bug-shared-clock-error.md) | Open for a node that starts after the step and reaches no member |
 | **Wrong answers** | | |
 | Stale read after two wrong 404s | [Fixed](bug-next-epoch-probed-by-one-key.md) | It now takes three wrong responses, for two keys |
 | Other probes of the next epoch trust one GET | [Fixed](bug-next-epoch-probed-by-one-key.md) | |

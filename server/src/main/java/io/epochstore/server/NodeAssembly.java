@@ -29,6 +29,7 @@ import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.metrics.NodeMetrics;
 import io.epochstore.server.monitoring.MonitoredNode;
 import io.epochstore.server.rpc.AdminService;
+import io.epochstore.server.rpc.ClockHistoryExchange;
 import io.epochstore.server.rpc.PeerClient;
 import io.epochstore.server.rpc.PeerService;
 import io.epochstore.server.rpc.ReadComparison;
@@ -89,13 +90,14 @@ public final class NodeAssembly {
         this.retentionPause =
                 new RetentionPauseReplicator(coordinator, storeMonitor.getStore(), cluster.clusterId(), environment);
         this.peerClient = new PeerClient(platform.peerChannels(), clusterId);
+        var clockHistory = new ClockHistoryExchange(containers, peerClient);
         this.identity = new IdentityGuard(
                 self,
                 cluster.clusterId(),
                 platform.buckets(),
                 storeMonitor.getBuckets(),
                 coordinator,
-                peerClient,
+                clockHistory,
                 environment);
         identity.bindTo(registry);
         var routingTable = new RoutingTable();
@@ -115,8 +117,8 @@ public final class NodeAssembly {
         this.adminService = new AdminService(
                 clusterId, statusUrl, context, host, storeMonitor, router, retentionPause, retentionBarrier, identity);
         var readComparison = new ReadComparison(context, host, storeMonitor, peerClient, environment.random());
-        var peerService =
-                new PeerService(host, adminService, coordinator, identity, retentionBarrier, readComparison, scheduler);
+        var peerService = new PeerService(
+                host, adminService, coordinator, identity, clockHistory, retentionBarrier, readComparison, scheduler);
         this.routingService = new RoutingService(clusterId, coordinator, routingTable, clientActivity);
         var forwarder = new CallForwarder(
                 clusterId,

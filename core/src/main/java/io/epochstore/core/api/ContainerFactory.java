@@ -52,6 +52,12 @@ public interface ContainerFactory {
     /** Call this periodically, so that age retention also ignores a clock step from a time when the node had no container. */
     void recordWallClock();
 
+    /** Returns the history of the wall clock, for a joining node. */
+    List<ClockPeriod> getClockPeriods();
+
+    /** Makes age retention also ignore the clock steps in a peer's {@code periods}. This can only delay expiry. */
+    void mergeClockPeriods(List<ClockPeriod> periods);
+
     /** Returns the load of each bucket that the containers have used. */
     List<StoreScheduler.Load> getStoreLoads();
 }

@@ -2,6 +2,7 @@ package io.epochstore.core.container;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.core.api.ClockPeriod;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.EpochClaim;
@@ -173,6 +174,16 @@ public final class ContainerRuntime implements ContainerFactory {
     public void recordWallClock() {
         var _ = node.wallClockHistory()
                 .sampleClocks(node.buckets(), node.config().gc().maxClockSkew());
+    }
+
+    @Override
+    public List<ClockPeriod> getClockPeriods() {
+        return node.wallClockHistory().getPeriods();
+    }
+
+    @Override
+    public void mergeClockPeriods(List<ClockPeriod> periods) {
+        periods.forEach(node.wallClockHistory()::mergePeriod);
     }
 
     @Override

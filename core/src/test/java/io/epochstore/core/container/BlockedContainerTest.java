@@ -5,8 +5,6 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
@@ -36,6 +34,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work that cannot finish must be reported, and must not stop other work. */
 class BlockedContainerTest {
@@ -358,6 +358,7 @@ class BlockedContainerTest {
             releaseLastCopy.complete(null);
             cluster.sleepMillis(5000);
             assertThat(appends).allMatch(CompletableFuture::isDone);
+            assertThat(query).isCompleted();
             assertThat(cluster.await(appends.getLast())).isEqualTo(pendingCount);
 
             buckets.restoreBucket();

@@ -41,6 +41,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
     private final AdminService admin;
     private final Coordinator coordinator;
     private final IdentityGuard identity;
+    private final ClockHistoryExchange clockHistory;
     private final RetentionBarrier retentionBarrier;
     private final ReadComparison readComparison;
     private final Scheduler scheduler;
@@ -54,6 +55,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
             AdminService admin,
             Coordinator coordinator,
             IdentityGuard identity,
+            ClockHistoryExchange clockHistory,
             RetentionBarrier retentionBarrier,
             ReadComparison readComparison,
             Scheduler scheduler) {
@@ -61,6 +63,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
         this.admin = admin;
         this.coordinator = coordinator;
         this.identity = identity;
+        this.clockHistory = clockHistory;
         this.retentionBarrier = retentionBarrier;
         this.readComparison = readComparison;
         this.scheduler = scheduler;
@@ -108,7 +111,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
     public void verifyJoin(VerifyJoinRequest request, StreamObserver<VerifyJoinResponse> responses) {
         Futures.addCallback(
                 identity.verifyJoin(request),
-                response -> completeCall(responses, response),
+                response -> completeCall(responses, clockHistory.addClockPeriods(response)),
                 failure -> responses.onError(
                         Status.UNAVAILABLE.withDescription(failure.getMessage()).asRuntimeException()));
     }

@@ -28,11 +28,7 @@ final class ClockStepTest {
             String idleHost = hosts.getLast();
             long segmentId = run.getWorkload().getFirstSegmentId();
             int containerId = Routing.getContainerOfSegment(segmentId);
-            run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
-                scheduler.await(client.setRetention(segmentId, RetentionPolicy.ofMaxAge(MAX_AGE)));
-                scheduler.await(scheduler.await(client.openWriter(segmentId)).append(new byte[100]));
-                scheduler.await(client.getAdmin().compactContainer(containerId));
-            }));
+            appendExpiringBytes(run, segmentId, MAX_AGE);
             AssignmentObserver assignments = cluster.getAssignments();
             assertThat(assignments.getAssignment().getContainersList())
                     .extracting(entry -> assignments.getHost(entry.getOwner()))
@@ -52,5 +48,45 @@ final class ClockStepTest {
         });
 
         assertThat(startOffsets).as("before and after the maximum age").containsExactly(0L, 100L);
+    }
+
+    @Test
+    void stepThatAllClocksShareExpiresNothingAfterEveryNodeHasRestartedTwice() {
+        List<Long> startOffsets = new ArrayList<>();
+        ClusterSimulation.runScript(0, 2, run -> {
+            SimulatedCluster cluster = run.getCluster();
+            List<String> hosts = new ArrayList<>(cluster.getNodeHosts());
+            long segmentId = run.getWorkload().getFirstSegmentId();
+            Duration restartInterval = Duration.ofSeconds(15);
+            int restartCount = 2 * hosts.size();
+            appendExpiringBytes(run, segmentId, MAX_AGE.plus(restartInterval.multipliedBy(restartCount)));
+            hosts.forEach(host -> cluster.getNode(host).getEndpoint().process().setClockSkew(CLOCK_STEP));
+            cluster.getStore().setClockSkew(CLOCK_STEP);
+
+            for (int index = 0; index < restartCount; index++) {
+                String host = hosts.get(index % hosts.size());
+                cluster.getNode(host).kill();
+                cluster.startNode(host, host).getEndpoint().process().setClockSkew(CLOCK_STEP);
+                run.getScheduler().sleep(restartInterval);
+            }
+
+            run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
+                for (int round = 0; round < 2; round++) {
+                    scheduler.sleep(MAX_AGE.minusSeconds(20));
+                    startOffsets.add(
+                            scheduler.await(client.getSegmentInfo(segmentId)).startOffset());
+                }
+            }));
+        });
+
+        assertThat(startOffsets).as("before and after the maximum age").containsExactly(0L, 100L);
+    }
+
+    private static void appendExpiringBytes(ClusterSimulation run, long segmentId, Duration maxAge) {
+        run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
+            scheduler.await(client.setRetention(segmentId, RetentionPolicy.ofMaxAge(maxAge)));
+            scheduler.await(scheduler.await(client.openWriter(segmentId)).append(new byte[100]));
+            scheduler.await(client.getAdmin().compactContainer(Routing.getContainerOfSegment(segmentId)));
+        }));
     }
 }

@@ -1,8 +1,10 @@
 package io.epochstore.core.maintenance.retention;
 
+import io.epochstore.core.api.ClockPeriod;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.runtime.Clock;
 import java.time.Duration;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -72,6 +74,27 @@ public final class WallClockHistory {
             offsetsByEndMillis.putIfAbsent(Math.min(last.getKey(), readMonotonicMillis()), last.getValue());
         }
         offsetsByEndMillis.put(Long.MAX_VALUE, offsetMillis);
+    }
+
+    /** Returns the history, oldest first. */
+    public synchronized List<ClockPeriod> getPeriods() {
+        long nowMillis = readMonotonicMillis();
+        return offsetsByEndMillis.entrySet().stream()
+                .map(entry ->
+                        new ClockPeriod(nowMillis - Math.min(entry.getKey(), nowMillis), nowMillis + entry.getValue()))
+                .toList();
+    }
+
+    /** Lowers the offsets up to the end of a peer's {@code period} to its offset. A delay in transit lowers them further. */
+    public synchronized void mergePeriod(ClockPeriod period) {
+        long nowMillis = readMonotonicMillis();
+        long endMillis = nowMillis - period.endAgeMillis();
+        long offsetMillis = period.timeMillis() - nowMillis;
+        Map.Entry<Long, Long> known = offsetsByEndMillis.ceilingEntry(endMillis);
+        if (known == null || offsetMillis < known.getValue()) {
+            offsetsByEndMillis.headMap(endMillis).values().removeIf(earlierMillis -> earlierMillis >= offsetMillis);
+            offsetsByEndMillis.put(endMillis, offsetMillis);
+        }
     }
 
     /** Returns a lower bound on the wall-clock times of the last {@code ageMillis}, or 0 before the first record. */
