@@ -9,10 +9,13 @@
 - **Exception.** Backups of different ages can lack both a table chunk and the inputs of a compaction, and then no object states the restored length. If no operation and no damaged object
   follows the restore, the repair therefore still copies a whole discarded segment chunk. Its bytes were acknowledged at those offsets, and nothing has reused them.
 - **Earlier attempts.** A chunk from after the restore takes precedence at each offset, a later append bounds the earlier chunks, and an obsolete table chunk from before a restore is ignored.
-  These rules missed a segment without a later append. They remain for the cases under Limits. Ignoring every chunk from before the restore would give up all its bytes.
+  These rules missed a segment without a later append. They remain for the open case, and for a restore that an earlier build accepted. Ignoring every chunk from before the restore would give up all its bytes.
 - **Rejected.** Recording the highest chunk numbers in the skipped record needs a new field, and up to 4,096 GETs in each takeover. It is also inexact, since intents do not commit in the order of their numbers.
-- **Limits.** The journal is unavailable if an earlier build accepted the restore, if a repair preceded the acceptance, or if the store loses one of its records.
-- **Cost.** Each accepted restore keeps up to 4,096 journal records of each container for good.
-- **Tests.** In `RestoredStoreRepairTest`: `lossOfTheTablesBeforeAnAuditRestoresNoDiscardedBytes`, `lossOfTheTablesAfterAnAuditRestoresNoDiscardedBytes` and
-  `discardedCompactionReplacesPacksWhoseRowsAreLost`. `model/restored_chunks.pml`, and the mutant `collect-restored-journal`.
-  `lossOfTheTablesAndTheRestoredJournalRestoresNoDiscardedBytes` is an expected failure.
+- **A repair before the acceptance.** Its reservation keeps the journal too, if a stored chunk has no intent. An owner's chunk in an epoch that a repair created counts as discarded.
+- **Lost records.** `JournalIntents` uses the surviving ones. One record adds an intent and a later one publishes it, so a published chunk is unnamed only if the first
+  is lost and the second is lost or a snapshot. Then the number of the next surviving intent of that type bounds the restored chunks.
+- **Still open.** Without such a later intent, a chunk counts as restored. No rule can be right for a lost journal: a backup after "aaa" with the later pack "###", and a backup
+  after both, leave the same packs and no row or record that names one. Ignoring the second pack would lose acknowledged bytes in the second case. A further copy of the intents would only raise the number of losses.
+- **Cost.** Each accepted restore keeps up to 4,096 journal records of each container for good. Each reservation lists the latest epoch, and reads its journal.
+- **Tests.** In `RestoredStoreRepairTest`: those that start with `lossOfTheTables`, and `discardedCompactionReplacesPacksWhoseRowsAreLost`. `MixedBackupSimulationTest`, `model/restored_chunks.pml`, and the mutants
+  `collect-restored-journal` and `reservation-marks-journal`. `lossOfTheTablesAndTheRestoredJournalRestoresNoDiscardedBytes` is an expected failure.

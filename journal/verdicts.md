@@ -70,7 +70,8 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Move of a hot container stalls appends for 7 s | No bug | A missed latency target, within the bound of 30 s. Not traced |
 | One append of 51 s on an overloaded machine | Open | Not tried |
 | Many silent addresses delay a client's reconnection | [Fixed](bug-silent-addresses-delay-reconnection.md) | |
-| After a restore, two segments were absent until a second repair | Open | Seen once by a model tester, and not traced. A release of the quarantine in between might lose their bytes |
+| After a restore, two segments were absent until a second repair | [Fixed](bug-repair-drops-restored-bytes.md) | A simulation showed five causes of that symptom. The original store was not kept |
+| `repair` recreates a segment of a discarded history | [Fixed](bug-repair-recreates-discarded-segment.md) | |
 | 40,000 concurrent reads exclude each node in turn | Open | Not reproduced in two runs with three real nodes and 256 containers, which shared six cores with the store and the clients. One excluded no node during the reads. In the other, with builds on the same cores, one node was excluded as unusable and one was failed over as silent. Only appends, not reads, protect a reported node whose heartbeats are late |
 | SIGTERM drains of 256 containers time out | No bug | On the same cluster with no idle CPU, one of four drains reached the documented limit of 25 s. Without load, a drain took 5 s |
 | Relay keeps a silent connection to the owner | [Fixed](bug-relay-keeps-silent-connection.md) | |
@@ -107,12 +108,12 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A 403 from the only log bucket discards the owner's copy of the log | [Fixed](bug-rejected-log-put-discards-log.md) | So is a failover during that bucket's outage |
 | A restore of one bucket drops a whole epoch | [Fixed](bug-restore-drops-collected-epoch.md) | [Unless](bug-restore-discards-epoch-silently.md) its journal was partly copied, or none of its chunks survives |
 | After a restore, the audit deletes an earlier epoch's only copy | [Fixed](bug-audit-deletes-earlier-epoch-copy.md) | |
-| `repair` restores discarded bytes after the loss of a table chunk | [Partly open](bug-repair-restores-discarded-bytes.md) | Open if a repair preceded the acceptance, or the restored journal is lost. The latter is reproduced in a test |
+| `repair` restores discarded bytes after the loss of a table chunk | [Partly open](bug-repair-restores-discarded-bytes.md) | Open if the last records of the restored journal are lost too, where no rule can be right |
 | `repair` ignores a discarded compaction's only copy | [Partly open](bug-repair-ignores-discarded-compaction.md) | Open for epochs after the successor of the restored one |
 | `repair` uses a chunk that followed another restore | [Fixed](bug-repair-uses-chunk-of-another-restore.md) | |
 | The collector misses a restore | [Fixed](bug-collector-misses-restore.md) | |
 | `repair` discards the checkpoints of a lost journal tail | [Fixed](bug-repair-discards-lost-journal-tail.md) | If a marker or `--object` shows the loss. Seals all segments if no log chunk survives |
-| A container stays closed after the repair of a short lost journal tail | [Partly open](bug-repair-leaves-lost-tail-closed.md) | Fixed for epochs of format 5. Without `--object`, the repair can do nothing, or seal the segments |
+| A container stays closed after the repair of a short lost journal tail | [Partly open](bug-repair-leaves-lost-tail-closed.md) | Fixed for epochs of format 5. Without `--object`, the repair can do nothing, or seal the segments after a merge or with several buckets |
 | `repair` releases a permanent journal slot | [Fixed](bug-repair-frees-first-journal-slot.md) | |
 | RSS can exceed the memory size | Not reproduced | The run for the heap, above, peaked at 1,403 of 2,048 MiB, and one with 176 MB of unread deliveries at 1,560. Neither filled the request budget or ran compactions |
 | Takeover bound excludes retries and waits | [Open](bug-concurrent-takeovers-exceed-bound.md) | Reproduced in a test for many takeovers at once |

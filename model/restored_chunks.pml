@@ -6,6 +6,7 @@
  *   MUTANT_COLLECT_RESTORED_MARKS          the collector deletes the chunks that the restored metadata marks
  *   MUTANT_COLLECT_WITHOUT_EPOCH_RECORD    it deletes them while the skipped epoch's record is unreadable
  *   MUTANT_COLLECT_RESTORED_JOURNAL        the takeover marks the restored journal, which has the intents
+ *   MUTANT_RESERVATION_MARKS_JOURNAL       so does a repair before the acceptance, although a stored chunk has no intent
  *   UNSAFE_SLOTS_BEFORE_QUARANTINE         the collector removes the marks of the restored slots first
  *   UNSAFE_REPAIR_MARKS_RESTORED_CHUNKS    a repair marks an unreferenced chunk from before the restore
  * Not modelled: later compactions, a release of the quarantine, and DiscardedChunks.isRetained.
@@ -107,6 +108,14 @@ init {
   atomic {
     stored = backup_stored; referenced = backup_referenced; marked = backup_marked; intents = backup_intents;
     restored_offsets = OFFSETS(referenced);
+    if
+#ifdef MUTANT_RESERVATION_MARKS_JOURNAL
+    :: has_journal = false
+#else
+    :: has_journal = (stored & ~intents) != 0 /* A repair's reservation precedes the acceptance. */
+#endif
+    :: skip
+    fi;
     run collector(); run audit(); run repair_other_object(); run lose_rows()
   }
   _nr_pr == 1;
@@ -114,7 +123,7 @@ init {
   if
   :: has_rows -> live_chunks = referenced
   :: !has_rows && has_journal -> live_chunks = stored & intents & ~backup_unpublished
-  :: else -> live_chunks = stored
+  :: else -> live_chunks = stored & ~backup_unpublished /* The next epoch record marks a pending intent. */
   fi;
   assert((OFFSETS(live_chunks) & ~restored_offsets) == 0)
 }

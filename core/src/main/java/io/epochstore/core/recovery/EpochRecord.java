@@ -170,7 +170,7 @@ public record EpochRecord(
     }
 
     /** Returns whether a repair created this record, so that no node has served the epoch. */
-    boolean isCreatedByRepair() {
+    public boolean isCreatedByRepair() {
         return reservedUntilMillis != 0 || repairedLogEnd.isPresent();
     }
 
@@ -237,10 +237,10 @@ public record EpochRecord(
 
     /**
      * Returns whether the previous journal is permanent, because its intents tell the chunks of a restored history from those of
-     * the discarded one. An earlier build marked that journal.
+     * the discarded one. An earlier build marked that journal, and so does a reservation that found no chunk without an intent.
      */
     public boolean keepsPreviousJournal() {
-        return isSkipped()
+        return (isSkipped() || (reservedUntilMillis != 0 && previousJournalEnd > JournalState.FIRST_SLOT + 1))
                 && snapshot.garbage().stream()
                         .noneMatch(range -> range.firstKey() instanceof JournalKey slot
                                 && slot.epoch() == snapshot.epoch() - 1

@@ -145,15 +145,17 @@ public final class Takeover {
      * @throws IncompatibleStoreException if the latest epoch has an unsupported format version; nothing is sealed then
      */
     public RecoveredState claim(String ownerId, TakeoverHint hint) {
-        return claimNextEpoch(ownerId, hint, Duration.ZERO);
+        return claimNextEpoch(ownerId, hint, Duration.ZERO, /* keepsJournal= */ false);
     }
 
     /**
      * Like {@link #claim}, for a repair. For {@code duration}, by the store's clock, every claim of the next epoch except
      * {@link #claimRebuilt} fails with a {@link CorruptObjectException}. Safety does not depend on that.
+     *
+     * @param keepsJournal see {@link EpochRecord#keepsPreviousJournal}
      */
-    public RecoveredState claimReserved(String ownerId, Duration duration) {
-        return claimNextEpoch(ownerId, TakeoverHint.NONE, duration);
+    public RecoveredState claimReserved(String ownerId, Duration duration, boolean keepsJournal) {
+        return claimNextEpoch(ownerId, TakeoverHint.NONE, duration, keepsJournal);
     }
 
     /**
@@ -445,14 +447,16 @@ public final class Takeover {
 
     private record PreparedClaim(EpochRecord epochRecord, RecoveredState state) {}
 
-    private RecoveredState claimNextEpoch(String ownerId, TakeoverHint hint, Duration reservation) {
-        PreparedClaim claim = account.runAdmitted(scheduler, () -> prepareClaim(ownerId, hint, reservation));
+    private RecoveredState claimNextEpoch(
+            String ownerId, TakeoverHint hint, Duration reservation, boolean keepsJournal) {
+        PreparedClaim claim =
+                account.runAdmitted(scheduler, () -> prepareClaim(ownerId, hint, reservation, keepsJournal));
         // This holds no more memory than the new owner will, so the next takeover may start.
         createRecord(claim.epochRecord());
         return claim.state();
     }
 
-    private PreparedClaim prepareClaim(String ownerId, TakeoverHint hint, Duration reservation) {
+    private PreparedClaim prepareClaim(String ownerId, TakeoverHint hint, Duration reservation, boolean keepsJournal) {
         Optional<EpochRecovery> latest = findEpochToSeal(hint);
         long lastSkippedEpoch = latest.map(recovery -> recovery.getEpochRecord().lastSkippedEpoch())
                 .orElse(0L);
@@ -468,7 +472,7 @@ public final class Takeover {
                 ? buildFirstRecord(ownerId)
                 : EpochRecord.buildSuccessor(
                         store, ownerId, generateAttemptId(), previous.state().journal(), previous.end(), timeMillis);
-        if (previous != null && epochRecord.snapshot().epoch() <= lastSkippedEpoch) {
+        if (previous != null && (keepsJournal || epochRecord.snapshot().epoch() <= lastSkippedEpoch)) {
             epochRecord = epochRecord.withKeptJournal(previous.state().journal());
         }
         while (epochRecord.snapshot().epoch() <= lastSkippedEpoch) {

@@ -101,7 +101,7 @@ final class TestNode {
     }
 
     void claimReserved(Duration duration) {
-        runTask(() -> takeover.claimReserved(process.getName(), duration));
+        runTask(() -> takeover.claimReserved(process.getName(), duration, /* keepsJournal= */ false));
     }
 
     void prefetch(TakeoverHint position) {

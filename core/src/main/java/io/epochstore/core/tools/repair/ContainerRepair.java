@@ -112,7 +112,10 @@ final class ContainerRepair {
         onReport.accept(result.report());
         options = new RepairOptions(
                 options.check(), options.reportedKeys(), options.dryRun(), false, options.tables(), options.pageSize());
-        return context.isDryRun() || diagnosis.isComplete();
+        // The check has not reached an epoch whose lost record only the rebuild found.
+        return context.isDryRun()
+                || (diagnosis.isComplete()
+                        && observedDamage.containsAll(context.getDamage().keySet()));
     }
 
     /** Returns whether nobody has written the container since the first check that found its {@code firstFreeKeys}. */
@@ -136,6 +139,12 @@ final class ContainerRepair {
     private void reserveContainer(RepairContext context) {
         var takeover = new Takeover(context.getStore(), context.getEnvironment());
         try {
+            // A claim of an epoch that has slots but no record would pass for the origin of those slots.
+            long listedEpoch = JournalSalvage.findLatestEpoch(context);
+            if (listedEpoch > 0 && context.readEpochRecord(listedEpoch).isEmpty()) {
+                context.createPlaceholder(new EpochKey(context.getContainerId(), listedEpoch));
+                return;
+            }
             long tableBytes = takeover.recoverReadOnly(TakeoverHint.NONE).stream()
                     .flatMap(state -> state.journal().tables().stream())
                     .mapToLong(TableChunkDescriptor::sizeBytes)
@@ -144,7 +153,10 @@ final class ContainerRepair {
                     OWNER_ID,
                     MIN_RESERVATION
                             .plusSeconds(tableBytes / TABLE_BYTES_PER_RESERVED_SECOND)
-                            .multipliedBy(1L << lostRaceCount));
+                            .multipliedBy(1L << lostRaceCount),
+                    /* keepsJournal= */ !UnrecordedChunks.findInLatestEpoch(context)
+                            .keys()
+                            .isEmpty());
         } catch (CorruptObjectException noTakeoverPossible) {
             // Damage, or the reservation of another repair, already excludes the nodes.
         }

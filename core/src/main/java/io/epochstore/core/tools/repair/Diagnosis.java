@@ -42,6 +42,7 @@ final class Diagnosis {
     /** The slots at which superseded epochs end, although their owners had committed them. */
     private final Set<SystemChunkKey> lostEnds = new LinkedHashSet<>();
 
+    private final Optional<ChunkKey> unrecordedJournalEnd;
     private final boolean complete;
     private final boolean releasesQuarantine;
     private boolean inconsistentRows;
@@ -60,6 +61,13 @@ final class Diagnosis {
         }
         boolean reported = options.reportedKeys().stream().anyMatch(key -> key.containerId() == store.containerId());
         firstFreeKeys = reported || !damage.isEmpty() ? findFirstFreeKeys(options.reportedKeys()) : Set.of();
+        unrecordedJournalEnd = findUnrecordedJournalEnd();
+        unrecordedJournalEnd.ifPresent(key -> damage.putIfAbsent(
+                key,
+                new Problem(
+                        Problem.Type.MISSING,
+                        key.format(),
+                        "a record from this one on held the intent of a stored chunk")));
         findLostEnds(options.reportedKeys());
         boolean unchanged = isUnchanged.test(firstFreeKeys);
         options.reportedKeys().stream()
@@ -83,14 +91,15 @@ final class Diagnosis {
 
     /** Returns false if an ordinary takeover could overlook a missing object, and record an end below it. */
     boolean isTakeoverLossless() {
-        return damage.keySet().stream().noneMatch(firstFreeKeys::contains);
+        return unrecordedJournalEnd.isEmpty() && damage.keySet().stream().noneMatch(firstFreeKeys::contains);
     }
 
     /** Returns the first free journal slot if its record is lost. Without a placeholder, a takeover would seal that slot. */
     Optional<ChunkKey> findLostJournalEnd() {
         return firstFreeKeys.stream()
                 .filter(key -> key instanceof JournalKey && damage.containsKey(key))
-                .findFirst();
+                .findFirst()
+                .or(() -> unrecordedJournalEnd);
     }
 
     /** Returns the damaged log chunks of the latest epoch, which its owner may have in memory, and the reported free keys. */
@@ -122,6 +131,14 @@ final class Diagnosis {
         });
         damage.values().removeAll(solved);
         return solved;
+    }
+
+    /** Returns the end of the journal if lost records have checkpointed and collected the missing log chunks. */
+    private Optional<ChunkKey> findUnrecordedJournalEnd() {
+        boolean lacksLogChunk = damage.entrySet().stream()
+                .anyMatch(entry ->
+                        entry.getKey() instanceof LogKey && entry.getValue().type() == Problem.Type.MISSING);
+        return lacksLogChunk ? UnrecordedChunks.findInLatestEpoch(context).findLostRecord(store) : Optional.empty();
     }
 
     private void findLostEnds(List<ChunkKey> reportedKeys) {

@@ -84,6 +84,24 @@ final class Disposal {
                 .isPresent();
     }
 
+    /**
+     * Returns whether bytes that count as dead may have been replaced by a compaction whose output and row are both lost. An older
+     * backup then has {@code key}, although it was collected.
+     */
+    boolean mayReplaceLostCompaction(ChunkKey key, long segmentId, long startOffset) {
+        boolean mayBeCollected = restorePoints.precedesRestore(key)
+                ? discardedChunks.isOfOnlyHistory(key)
+                : !isDead(key) || rows.hasOutdatedMark(key);
+        return mayBeCollected
+                && !discardedChunks.contains(key)
+                && tables.mayLackExtentAbove(segmentId, startOffset)
+                && !(key instanceof PackKey pack && rows.isKnownLive(pack));
+    }
+
+    boolean mayReplaceLostCompaction(ChunkExtent extent) {
+        return mayReplaceLostCompaction(extent.chunk(), extent.segmentId(), extent.startOffset());
+    }
+
     private Stream<PackRow> streamPages(PackKey key) {
         return rows.getPackPages().getOrDefault(key, List.of()).stream();
     }

@@ -119,10 +119,21 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
     /** Marked bytes do not show that their segment still exists. */
     private Optional<SegmentDraft> findOwningSegment(EvidencePages.Page page) {
         return segments.findSegment(page.segmentId())
-                .or(() -> segments.recoverUnrecordedSegment(page.segmentId(), defaultLossCause))
+                .or(() -> hasOnlyDiscardedChunks(page)
+                        ? Optional.empty()
+                        : segments.recoverUnrecordedSegment(page.segmentId(), defaultLossCause))
                 .or(() -> segments.mayLackNames() && hasLiveBytes(page)
                         ? segments.findOrRecoverSegment(page.segmentId())
                         : Optional.empty());
+    }
+
+    private boolean hasOnlyDiscardedChunks(EvidencePages.Page page) {
+        return page.rows().isEmpty()
+                && page.sections().isEmpty()
+                && Stream.concat(
+                                page.segmentChunks().stream(),
+                                page.packedExtents().stream().map(ChunkExtent::chunk))
+                        .allMatch(resolver::isDiscarded);
     }
 
     /** Returns false while only obsolete rows show {@code segment}, and deletes it if none of its pages has live bytes. */
@@ -145,9 +156,11 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
 
     private Stream<ChunkKey> streamUnmarkedKeys(EvidencePages.Page page) {
         return Stream.concat(
-                page.segmentChunks().stream().filter(key -> !disposal.isDead(key)),
+                page.segmentChunks().stream()
+                        .filter(key -> !disposal.isDead(key)
+                                || disposal.mayReplaceLostCompaction(key, key.segmentId(), key.startOffset())),
                 page.packedExtents().stream()
-                        .filter(extent -> !disposal.isDead(extent))
+                        .filter(extent -> !disposal.isDead(extent) || disposal.mayReplaceLostCompaction(extent))
                         .map(ChunkExtent::chunk));
     }
 

@@ -89,7 +89,7 @@ final class Rebuild {
         replay.replayLog(log, rows, journal, tables);
         segments.deleteSupersededSegments();
         segments.distrustAgeLimits();
-        discardedChunks = new DiscardedChunks(context, restorePoints, tables, log, fencedEpoch);
+        discardedChunks = new DiscardedChunks(context, restorePoints, tables, segments, log, fencedEpoch);
         disposal = new Disposal(context, journal, tables, rows, inventory, restorePoints, discardedChunks);
     }
 

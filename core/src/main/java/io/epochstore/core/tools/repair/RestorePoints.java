@@ -1,11 +1,13 @@
 package io.epochstore.core.tools.repair;
 
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.recovery.EpochRecord;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -22,6 +24,8 @@ final class RestorePoints {
     /** Also contains the epochs whose record is damaged. */
     private final NavigableSet<Long> possiblySkippedEpochs = new ConcurrentSkipListSet<>();
 
+    private final NavigableSet<Long> repairEpochs = new ConcurrentSkipListSet<>();
+    private final NavigableSet<Long> epochsWithJournal = new ConcurrentSkipListSet<>();
     private final NavigableMap<Long, EpochRecord> recordsThatKeepJournals = new ConcurrentSkipListMap<>();
 
     /** The highest superseded epoch whose log may have a chunk. */
@@ -37,6 +41,9 @@ final class RestorePoints {
                     if (stored.filter(found -> found.previousLogEnd() == 0).isEmpty()) {
                         lastLoggedEpoch.accumulateAndGet(epoch - 1, Math::max);
                     }
+                    stored.filter(EpochRecord::isCreatedByRepair).ifPresent(_ -> repairEpochs.add(epoch));
+                    stored.filter(found -> found.previousJournalEnd() > JournalState.FIRST_SLOT)
+                            .ifPresent(_ -> epochsWithJournal.add(epoch - 1));
                     Optional<Boolean> skipped = stored.map(EpochRecord::isSkipped);
                     if (skipped.orElse(true)) {
                         possiblySkippedEpochs.add(epoch);
@@ -51,9 +58,14 @@ final class RestorePoints {
         return recordsThatKeepJournals.values();
     }
 
-    /** Returns whether a superseded epoch above {@code epoch} may have committed an operation. */
-    boolean hasEndedLogAfter(long epoch) {
-        return lastLoggedEpoch.get() > epoch;
+    /** Returns whether a superseded epoch above {@code epoch}, and above the next restore if any, may have committed an operation. */
+    boolean hasEndedLogAfterRestore(long epoch) {
+        return lastLoggedEpoch.get() > Objects.requireNonNullElse(possiblySkippedEpochs.ceiling(epoch), epoch);
+    }
+
+    /** Returns whether a repair created {@code epoch}, and no later one adopted a journal that a discarded history had left there. */
+    boolean isUsedOnlyByRepair(long epoch) {
+        return repairEpochs.contains(epoch) && !epochsWithJournal.contains(epoch);
     }
 
     boolean isSkipped(long epoch) {

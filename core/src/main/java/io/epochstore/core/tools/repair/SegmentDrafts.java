@@ -25,6 +25,7 @@ final class SegmentDrafts {
     private final NavigableMap<Long, SegmentDraft> segments = new TreeMap<>();
     private @Nullable ChunkKey lostLogChunk;
     private long recordedSerialLimit;
+    private boolean serialLimitExact;
 
     SegmentDrafts(TableSalvage tables) {
         this.tables = tables;
@@ -74,9 +75,17 @@ final class SegmentDrafts {
         return tables.findLossCause(Table.SEGMENT_NAMES.encodeKey()).isPresent();
     }
 
-    /** Declares that the surviving tables account for every segment whose serial is below {@code nextSerial}. */
-    void setRecordedSerialLimit(long nextSerial) {
+    /** Declares that the surviving tables account for every segment whose serial is below {@code nextSerial}. If {@code exact}, no checkpoint has any other. */
+    void setRecordedSerialLimit(long nextSerial, boolean exact) {
+        serialLimitExact = exact;
         recordedSerialLimit = nextSerial;
+    }
+
+    /** Returns false if surviving rows or operations state the length of the segment, or that it does not exist. */
+    boolean mayLackLength(long segmentId) {
+        return findSegment(segmentId)
+                .map(segment -> segment.isUncertain(Uncertainty.TAIL) || segment.isObsolete())
+                .orElseGet(() -> segmentId / Format.MAX_CONTAINERS < recordedSerialLimit || !serialLimitExact);
     }
 
     /** Adds the unknown segment {@code segmentId} if it was created after everything that intact tables record. */

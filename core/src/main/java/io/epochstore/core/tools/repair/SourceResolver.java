@@ -133,6 +133,11 @@ final class SourceResolver {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /** Returns whether {@code key} is of a discarded history, and so does not show that its segment exists. */
+    boolean isDiscarded(ChunkKey key) {
+        return discardedChunks.contains(key) && disposal.isDead(key);
+    }
+
     boolean isRetained(ChunkKey key) {
         return discardedChunks.contains(key) && discardedChunks.isRetained(key);
     }
@@ -165,10 +170,12 @@ final class SourceResolver {
     private Optional<Role> findRoleWithoutRow(ChunkExtent extent) {
         ChunkKey key = extent.chunk();
         boolean discarded = discardedChunks.contains(key);
-        if (!discarded && !restorePoints.precedesRestore(key)) {
+        if (!discarded && (!restorePoints.precedesRestore(key) || disposal.mayReplaceLostCompaction(extent))) {
             return Optional.of(classifyExtent(extent));
         }
-        if (!disposal.isDead(extent) && disposal.mayLackRow(extent)) {
+        if (discarded
+                ? !disposal.isDead(key) && discardedChunks.mayExtend(extent.segmentId())
+                : !disposal.isDead(extent) && disposal.mayLackRow(extent)) {
             // No row may reference a discarded chunk, since a later repair would not find that reference.
             return Optional.of(discarded ? Role.RELOCATED : Role.UNMARKED);
         }
@@ -184,7 +191,10 @@ final class SourceResolver {
     }
 
     private Role classifyExtent(ChunkExtent extent) {
-        return disposal.isDead(extent) ? Role.FALLBACK : Role.UNMARKED;
+        if (disposal.isDead(extent)) {
+            return disposal.mayReplaceLostCompaction(extent) ? Role.RELOCATED : Role.FALLBACK;
+        }
+        return discardedChunks.lacksIntent(extent.chunk()) ? Role.RELOCATED : Role.UNMARKED;
     }
 
     private boolean isStored(ChunkKey key) {

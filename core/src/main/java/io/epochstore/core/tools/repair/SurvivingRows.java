@@ -37,12 +37,15 @@ final class SurvivingRows {
     private final Map<Long, String> namesById = new TreeMap<>();
     private final Map<PackKey, List<PackRow>> packPages = new LinkedHashMap<>();
     private final Map<ChunkKey, GarbageRow> garbage = new LinkedHashMap<>();
+    private final Set<ChunkKey> exactMarks = new HashSet<>();
+    private final Set<PackKey> knownLivePacks = new HashSet<>();
     private final List<QuarantineRow> quarantine = new ArrayList<>();
 
     /** The segments of which a chunk that may be live has a row. */
     private final Set<Long> recordedIds = new HashSet<>();
 
     private long nextSerial = 1;
+    private boolean nextSerialExact;
     private long lastCommitTimeMillis;
 
     /** Reads the rows into {@code segments} and {@code writers}, and copies those that need no repair to {@code output}. Blocks. */
@@ -56,7 +59,7 @@ final class SurvivingRows {
         tables.iterateEntries(table -> table != Table.EXTENTS).forEachRemaining(this::addEntry);
         applyNames();
         segments.listLiveSegments().forEach(segment -> segment.setObsolete(!recordedIds.contains(segment.getId())));
-        segments.setRecordedSerialLimit(nextSerial);
+        segments.setRecordedSerialLimit(nextSerial, nextSerialExact);
     }
 
     long getNextSerial() {
@@ -76,6 +79,16 @@ final class SurvivingRows {
         return garbage;
     }
 
+    /** Returns whether {@code key} has a mark that a lost row may have removed. */
+    boolean hasOutdatedMark(ChunkKey key) {
+        return garbage.containsKey(key) && !exactMarks.contains(key);
+    }
+
+    /** Returns whether a page of {@code key} that no lost row can have replaced has a live extent. */
+    boolean isKnownLive(PackKey key) {
+        return knownLivePacks.contains(key);
+    }
+
     List<QuarantineRow> getQuarantine() {
         return quarantine;
     }
@@ -86,7 +99,7 @@ final class SurvivingRows {
             entry.streamLiveValues().forEach(row -> recordedIds.add(Table.decodeField(row.getKey(), 0)));
         }
         switch (table) {
-            case COUNTERS -> entry.streamValues().forEach(this::addCounter);
+            case COUNTERS -> entry.streamValues().forEach(row -> addCounter(row, entry));
             case AUDIT_STATE -> entry.streamValues().forEach(row -> output.putAuditState(row.getValue()));
             case SEGMENT_NAMES -> addName(entry);
             case SEGMENTS -> addSegment(entry);
@@ -97,7 +110,7 @@ final class SurvivingRows {
                 entry.streamPublished()
                         .filter(row -> !row.isTombstone())
                         .map(codec::decodeGarbage)
-                        .forEach(row -> garbage.put(row.key(), row));
+                        .forEach(row -> addMark(row, entry));
             case QUARANTINE ->
                 entry.streamValues().limit(1).map(codec::decodeQuarantine).forEach(quarantine::add);
             case PENDING_MARKS, EXTENTS, DAMAGED_EXTENTS -> {} // The rebuild of the extents replaces these.
@@ -105,11 +118,12 @@ final class SurvivingRows {
         }
     }
 
-    private void addCounter(Row row) {
+    private void addCounter(Row row, TableSalvage.Entry entry) {
         long code = Table.decodeField(row.getKey(), 0);
         long value = codec.decodeNumber(row);
         if (code == Counter.NEXT_SERIAL.getCode()) {
             nextSerial = Math.max(nextSerial, value);
+            nextSerialExact = tables.isOrdered() && entry.lossCause().isEmpty();
         } else if (code == Counter.LAST_COMMIT_TIME.getCode()) {
             lastCommitTimeMillis = Math.max(lastCommitTimeMillis, value);
         } else if (code == Counter.SUSPECT_INTERVAL_CODE) {
@@ -147,13 +161,25 @@ final class SurvivingRows {
         });
     }
 
+    private void addMark(GarbageRow row, TableSalvage.Entry entry) {
+        garbage.put(row.key(), row);
+        if (entry.lossCause().isEmpty()) {
+            exactMarks.add(row.key());
+        }
+    }
+
     private void addPackPage(TableSalvage.Entry entry) {
         entry.streamPublished()
                 .map(codec::decodePack)
                 .min(Comparator.comparingLong(PackRow::getLiveBytes))
-                .ifPresent(page -> packPages
-                        .computeIfAbsent(page.key(), _ -> new ArrayList<>())
-                        .add(page));
+                .ifPresent(page -> {
+                    packPages
+                            .computeIfAbsent(page.key(), _ -> new ArrayList<>())
+                            .add(page);
+                    if (page.getLiveBytes() > 0 && entry.lossCause().isEmpty()) {
+                        knownLivePacks.add(page.key());
+                    }
+                });
     }
 
     /** A name's row restores the name of a segment whose row is lost, and can prove a deletion whose row is lost. */

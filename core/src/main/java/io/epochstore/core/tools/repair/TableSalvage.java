@@ -249,6 +249,15 @@ final class TableSalvage {
                 .map(LostRange::cause);
     }
 
+    /** Returns whether a damaged chunk may have held an extent of {@code segmentId} that ends above {@code offset}. */
+    boolean mayLackExtentAbove(long segmentId, long offset) {
+        byte[] prefix = Table.EXTENTS.encodeKey(segmentId);
+        byte[] minKey = Table.EXTENTS.encodeKey(segmentId, offset + 1);
+        return lostRanges.stream()
+                .map(LostRange::keys)
+                .anyMatch(keys -> keys.overlapsPrefix(prefix) && Arrays.compareUnsigned(keys.lastKey(), minKey) >= 0);
+    }
+
     /** Reads the chunks that may have rows of the {@code selected} tables again, and merges those rows. */
     Iterator<Entry> iterateEntries(Predicate<Table> selected) {
         Deque<Source> unopened = new ArrayDeque<>(sources.stream()

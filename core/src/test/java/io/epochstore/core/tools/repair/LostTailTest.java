@@ -500,14 +500,38 @@ class LostTailTest {
     void repairWithoutAReportedKeyUsesTheCheckpointsOfAShortLostJournalTail() {
         RepairTest.runScenario((cluster, fixture) -> {
             fixture.collectGarbage();
-            long firstLostOffset = cluster.recoverVersion().getJournalEnd().offset();
-            fixture.appendText("aaa");
+            TakeoverHint evidence = loseRecordsOfCheckpoints(fixture, 1).evidence();
+
+            assertThat(cluster.runRepair()).singleElement().returns(List.of(), RepairReport::uncertainSegments);
+
+            fixture.owner = cluster.startNode(evidence);
+            cluster.waitForState(fixture.owner, ContainerStatus.State.SERVING);
+            fixture.appendText("ccc");
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbbccc");
+        });
+    }
+
+    @Test
+    void repairWithoutAReportedKeySealsIfTheTableChunkOfALostJournalTailIsLostToo() {
+        RepairTest.runScenario((cluster, fixture) -> {
             fixture.collectGarbage();
-            fixture.appendText("bbb");
-            JournalKey end =
-                    crashOwner(cluster, fixture.owner, fixture.segmentId, 6).journalEnd();
-            loseSlots(cluster, end, (int) (end.offset() - firstLostOffset), 0);
-            cluster.getObjects().keySet().removeIf(key -> key.contains("/progress/"));
+            String reservedKey =
+                    cluster.recoverVersion().journal().intents().getFirst().format();
+            loseRecordsOfCheckpoints(fixture, 1);
+            fixture.damageObject(reservedKey, InjectedDamage.Kind.DELETE);
+
+            assertThat(fixture.repairOnce().segmentsMayBeMissing()).isTrue();
+
+            assertThat(fixture.getInfo().sealed()).isTrue();
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
+        });
+    }
+
+    @Test
+    void repairWithoutAReportedKeyUsesTheMergeOfALostJournalTail() {
+        RepairTest.runScenario((_, fixture) -> {
+            fixture.collectGarbage();
+            loseRecordsOfCheckpoints(fixture, 4);
 
             RepairReport report = fixture.repairOnce();
 
@@ -515,6 +539,21 @@ class LostTailTest {
                     "bug-repair-leaves-lost-tail-closed",
                     () -> assertThat(report.uncertainSegments()).isEmpty());
         });
+    }
+
+    /** Checkpoints "aaa" {@code checkpointCount} times, appends "bbb", and removes those records and the progress markers. */
+    private static CrashedOwner loseRecordsOfCheckpoints(RepairTest.Fixture fixture, int checkpointCount) {
+        RepairCluster cluster = fixture.cluster;
+        long firstLostOffset = cluster.recoverVersion().getJournalEnd().offset();
+        for (int index = 0; index < checkpointCount; index++) {
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+        }
+        fixture.appendText("bbb");
+        CrashedOwner owner = crashOwner(cluster, fixture.owner, fixture.segmentId, 3 * checkpointCount + 3);
+        loseSlots(cluster, owner.journalEnd(), (int) (owner.journalEnd().offset() - firstLostOffset), 0);
+        cluster.getObjects().keySet().removeIf(key -> key.contains("/progress/"));
+        return owner;
     }
 
     /** A seal in the slot of a lost record does not fence an owner that has passed it. */

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -436,11 +438,7 @@ class RestoredStoreRepairTest {
             fixture.repairOnce();
 
             List<SegmentInfo> segments = cluster.await(fixture.owner.container().listSegments("", "", 100));
-            KnownBug.expectFailure(
-                    "bug-repair-recreates-discarded-segment",
-                    () -> assertThat(segments)
-                            .extracting(SegmentInfo::segmentId)
-                            .doesNotContain(discardedId));
+            assertThat(segments).extracting(SegmentInfo::segmentId).doesNotContain(discardedId);
         });
     }
 
@@ -466,21 +464,92 @@ class RestoredStoreRepairTest {
 
     @Test
     void lossOfTheTablesAndTheRestoredJournalRestoresNoDiscardedBytes() {
+        RepairTest.runScenario((_, fixture) -> {
+            String text = repairTablesAndRestoredJournal(
+                    fixture, key -> key.startsWith("c3/E1/journal/") && !key.endsWith("/O1"));
+
+            KnownBug.expectFailure(
+                    "bug-repair-restores-discarded-bytes",
+                    () -> assertThat(text).isEqualTo("aaa"));
+        });
+    }
+
+    @Test
+    void lossOfTheTablesAndOneRestoredJournalRecordRestoresNoDiscardedBytes() {
+        IntStream.rangeClosed(2, 8)
+                .forEach(offset -> RepairTest.runScenario((_, fixture) -> assertThat(
+                                repairTablesAndRestoredJournal(fixture, ("c3/E1/journal/O" + offset)::equals))
+                        .as("after the loss of record %s", offset)
+                        .isEqualTo("aaa")));
+    }
+
+    /** Some of the lost runs have both the intent and the publication of a pack, or precede a snapshot that publishes it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void lossOfTheTablesAndRestoredJournalRecordsLosesNoRestoredBytes(int lostCount) {
+        int appendCount = 6;
+        IntStream.rangeClosed(2, 2 * Format.SNAPSHOT_INTERVAL + 2)
+                .forEach(firstOffset -> RepairTest.runScenario((cluster, fixture) -> {
+                    IntStream.range(0, appendCount).forEach(_ -> appendAndBackUp(fixture, "a"));
+                    Map<String, byte[]> backup = Map.copyOf(cluster.getObjects());
+                    restoreStore(fixture, backup, backup);
+                    acceptRestore(fixture, 1);
+                    appendToLaterSegment(fixture);
+                    fixture.owner.process().kill();
+                    IntStream.range(firstOffset, firstOffset + lostCount)
+                            .mapToObj(offset -> "c3/E1/journal/O" + offset)
+                            .filter(backup::containsKey)
+                            .forEach(cluster.getObjects()::remove);
+                    cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+
+                    fixture.repairOnce();
+
+                    assertThat(fixture.readText(0, Long.MAX_VALUE))
+                            .as("from record %s", firstOffset)
+                            .isEqualTo("a".repeat(appendCount));
+                }));
+    }
+
+    /** Returns the bytes of the segment, whose restored content is "aaa". */
+    private static String repairTablesAndRestoredJournal(RepairTest.Fixture fixture, Predicate<String> isLostRecord) {
+        Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+        restoreStore(fixture, older, appendAndBackUp(fixture, "###"));
+        acceptRestore(fixture, 1);
+        appendToLaterSegment(fixture);
+        fixture.owner.process().kill();
+        fixture.cluster
+                .getObjects()
+                .keySet()
+                .removeIf(key -> key.contains("/table/") || (older.containsKey(key) && isLostRecord.test(key)));
+        fixture.repairOnce();
+        return fixture.readText(0, Long.MAX_VALUE);
+    }
+
+    /** The first repair claims epochs 2 and 3. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void lossOfTheTablesRestoresNoDiscardedBytesIfARepairPrecededTheAcceptance(long discardedEpoch) {
         RepairTest.runScenario((cluster, fixture) -> {
-            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            appendAndBackUp(fixture, "aaa");
+            String firstKey = fixture.getFirstChunkKey();
+            Map<String, byte[]> older = appendAndBackUp(fixture, "bbb");
+            for (long epoch = 1; epoch < discardedEpoch; epoch++) {
+                fixture.replaceOwner();
+            }
             restoreStore(fixture, older, appendAndBackUp(fixture, "###"));
-            acceptRestore(fixture, 1);
+            fixture.damageObject(firstKey, InjectedDamage.Kind.DELETE);
+            assertThat(cluster.runRepair()).hasSize(1);
+            acceptRestore(fixture, discardedEpoch);
             appendToLaterSegment(fixture);
-            fixture.damageObject("c3/E1/journal/O2", InjectedDamage.Kind.DELETE);
+            fixture.collectGarbage();
+            fixture.collectGarbage();
+            assertThat(cluster.runFsck().problems()).isEmpty();
             fixture.owner.process().kill();
             cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
 
             fixture.repairOnce();
 
-            String text = fixture.readText(0, Long.MAX_VALUE);
-            KnownBug.expectFailure(
-                    "bug-repair-restores-discarded-bytes",
-                    () -> assertThat(text).isEqualTo("aaa"));
+            assertThat(fixture.readText(3, Long.MAX_VALUE)).isEqualTo("bbb");
         });
     }
 

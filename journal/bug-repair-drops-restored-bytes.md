@@ -1,0 +1,17 @@
+# After a restore, `repair` dropped segments and bytes that a stored chunk held
+
+- **Found by** an independent model tester, who saw once that two segments were absent until a second repair. That store was not kept. A simulation that mixes two backups
+  by object then showed the symptom in 11 of 400 seeds, and missing bytes in 34 more.
+- **Causes and fixes.**
+
+  | Cause | Fix |
+  |---|---|
+  | The newer rows called a pack dead, and the backups lacked both the output of its compaction and that output's row. Its bytes counted as truncated or deleted | They are copied if such a row may be lost, and the pack may have been collected (`Disposal.mayReplaceLostCompaction`) |
+  | A discarded compaction's output ended above the last key of the lost table chunk, so it replaced none of its rows | Any lost row above its start counts |
+  | The successor's chunks replaced lost rows, but not lost log chunks | They replace both |
+  | A missing log chunk stopped the check before it found that the successor had collected the journal | The diagnosis looks for a chunk without an intent (`UnrecordedChunks`) |
+  | The reservation [claimed a discarded epoch that had slots](bug-restore-reuses-keys.md) | It does not |
+
+- **Cost.** If a table chunk is lost and no operation has followed a restore, bytes that were truncated or deleted between the backups can reappear. Their segment is reported as uncertain.
+- **Limit.** If an intact row shows that the pack is still live for other segments, its dead bytes stay dead, since a deletion leaves the same objects.
+- **Test.** `MixedBackupSimulationTest`.
