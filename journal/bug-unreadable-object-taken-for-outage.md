@@ -1,4 +1,4 @@
-# An object that the store could not read was taken for an outage (partly open)
+# An object that the store could not read was taken for an outage
 
 - **Found by** independent model testers of the core and of the operator's tools.
 - **Symptom.** MinIO answers 503, or cuts the body, for an object that has failed its own checksum. Requests that needed the object waited without end, no status named it, and `fsck`, `repair` and `export` fail.
@@ -11,14 +11,18 @@
 - **Rejected.** MinIO's error code is the same when its drive is offline. A permanent error would be wrong under heavy throttling, which can
   also fail 60 attempts. A timeout cannot tell a failing GET from a queued one.
 - **Cost.** Each request for such a chunk takes about 20 s to fail. Each of up to 4 such chunks adds about 10 s and 32 GETs to a pass of `DamageMonitor`.
-- **Takeovers.** Records and log chunks are still retried without limit, since they decide fencing and commits. After 60 s in which the bucket was reachable, the status names the key.
+- **Takeovers.** A takeover's GETs of records and log headers are still retried without limit, since they decide fencing and commits. After 60 s in which the bucket was reachable, the status names the key.
   It does not count as damaged metadata, so failover continues.
 - **Tools.** `ToolObjectStore` repeats the bounded retries three times, each followed by eight GETs of an absent key that extends its key. `fsck` then reports the object and continues, and `export` names it.
   The first version probed the epoch's fence once, and an independent model tester got intact chunks reported by throttling only the segments' prefix.
   `repair` names it, says how to continue, and gives nothing up.
-- **Still open.** An owner's GETs of log chunks and the tools' GETs in log buckets are unchanged. A first version included the latter, and
-  `repairOmitsAFencedCopyBesideTwoSeals` failed, since a quorum handles an unanswered copy itself.
+- **Log chunks.** A second fix applies the owner's limit to a log chunk of one copy. As after a 403, its checkpoint records damaged extents that keep the chunk, and compaction
+  rewrites them once it is readable. The verification of an owner's own slot still repeats a refused read without limit. With three copies, the owner reads another one, and waits if
+  none answers. `fsck` now reports such a copy in a log bucket.
+- **Failed attempt.** With the same failure for log copies as for other objects, `repair` stopped before its quorum could decide, and `repairOmitsAFencedCopyBesideTwoSeals` failed.
+  For `repair`, such a copy therefore stays one that does not answer.
 - **Tests.** In `PersistentStoreFaultTest`: `objectWhoseGetsAlwaysFailIsReportedAsDamaged`, `compactionKeepsAPackWhoseGetsAlwaysFail`,
   `objectStaysReportedWhileOnlyGetsOfItsStartFail`, `outageOfAllGetsIsNotReportedAsDamage`, and `journalRecordWhoseGetsAlwaysFailIsReportedAsDamaged`.
   In `RepairTest`: `toolsNameAnObjectWhoseGetsAlwaysFail` and `exportNamesAnObjectWhoseGetsAlwaysFail`.
-  `PersistentStoreFaultTest.inheritedLogChunkWhoseGetsAlwaysFailIsReportedAsDamaged` and `LogCopyRepairTest.fsckNamesALogCopyWhoseGetsAlwaysFail` are expected failures.
+  `PersistentStoreFaultTest.inheritedLogChunkWhoseGetsAlwaysFailIsReportedAsDamaged` and `LogCopyRepairTest.fsckNamesALogCopyWhoseGetsAlwaysFail` cover log chunks,
+  and `PersistentStoreFaultTest.ownerAwaitsTheGetsThatVerifyItsOwnLogSlot` the exception.

@@ -3,6 +3,7 @@ package io.epochstore.core.container;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.FenceKey;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableKey;
@@ -58,7 +59,7 @@ final class OwnerObjectStore extends ForwardingObjectStore {
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
         try {
-            return hasAttemptLimit(key) ? readChunk(key, range) : delegate.read(key, range);
+            return hasAttemptLimit(key) || isLogChunk(key) ? readChunk(key, range) : delegate.read(key, range);
         } catch (ObjectStoreException refusal) {
             throw CorruptObjectException.forRefusedRead(key, refusal);
         }
@@ -86,11 +87,16 @@ final class OwnerObjectStore extends ForwardingObjectStore {
         }
     }
 
+    /** Only a single copy is read with a blocking call. A quorum abandons the GET of a copy that it does not need. */
+    private static boolean isLogChunk(String key) {
+        return ChunkKey.parse(key).orElse(null) instanceof LogKey;
+    }
+
     private static boolean isProbe(String key) {
         return ChunkKey.parse(key).orElse(null) instanceof FenceKey fence && fence.isProbe();
     }
 
-    /** Excludes the records and slots that decide fencing and commits. */
+    /** Excludes the records that decide fencing and commits. */
     private static boolean hasAttemptLimit(String key) {
         return ChunkKey.parse(key)
                 .filter(chunk ->

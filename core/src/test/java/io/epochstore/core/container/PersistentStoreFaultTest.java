@@ -58,6 +58,32 @@ class PersistentStoreFaultTest {
     }
 
     @Test
+    void ownerAwaitsTheGetsThatVerifyItsOwnLogSlot() {
+        TestCluster.runScenario(cluster -> {
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            var isResponseLost = new AtomicBoolean();
+            cluster.store.setFaultInjector(request -> {
+                if (!request.key().contains("/log/")) {
+                    return new StoreFault.None();
+                }
+                if (request.operation() == StoreRequest.Operation.READ) {
+                    return TestCluster.TRANSIENT_FAILURE;
+                }
+                return isResponseLost.getAndSet(true) ? new StoreFault.None() : new StoreFault.LoseResponse();
+            });
+            CompletableFuture<Long> append = cluster.startAppend(owner, writer.newAppend(1, "one"));
+            cluster.sleepMillis(300_000);
+            assertThat(append).isNotDone();
+
+            cluster.clearFaults();
+
+            assertThat(cluster.await(append)).isZero();
+            assertThat(owner.getStatus().damage().objects()).isEmpty();
+        });
+    }
+
+    @Test
     void inheritedLogChunkWhoseGetsAlwaysFailIsReportedAsDamaged() {
         TestCluster.runScenario(
                 ContainerConfig.DEFAULT,
@@ -77,9 +103,13 @@ class PersistentStoreFaultTest {
                     cluster.clearFaults();
                     cluster.sleepMillis(60_000);
 
-                    KnownBug.expectFailure(
-                            "bug-unreadable-object-taken-for-outage",
-                            () -> assertThat(damage.objects()).isNotEmpty());
+                    assertThat(damage.objects()).isNotEmpty();
+                    cluster.assertFailure(ErrorCode.UNAVAILABLE, read);
+                    assertThat(next.getStatus().damage().objects()).isEmpty();
+                    cluster.await(next.compactNow());
+                    cluster.await(next.collectNow());
+                    assertThat(cluster.readAll(next, writer)).isEqualTo("x".repeat(1 << 20));
+                    assertThat(cluster.runFsck().problems()).isEmpty();
                 });
     }
 

@@ -1,10 +1,8 @@
 package io.epochstore.core.tools.inspect;
 
 import io.epochstore.core.format.layout.BucketDirectory;
-import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
-import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
@@ -52,7 +50,7 @@ public final class ToolObjectStore extends ForwardingObjectStore {
             try {
                 return delegate.read(key, range);
             } catch (ObjectStoreException failure) {
-                if (!failure.isRetryable() || mayBeLogCopy(key) || !isBucketReadable(key)) {
+                if (!failure.isRetryable() || !isBucketReadable(key)) {
                     throw failure;
                 }
                 if (round == ROUND_COUNT) {
@@ -60,12 +58,6 @@ public final class ToolObjectStore extends ForwardingObjectStore {
                 }
             }
         }
-    }
-
-    /** A quorum must tell a copy that does not answer from a corrupt one, and may not need it. */
-    private boolean mayBeLogCopy(String key) {
-        return ChunkKey.parse(key).orElse(null) instanceof LogKey
-                && !buckets.getRecord().listActive(BucketRecord.Role.LOG).isEmpty();
     }
 
     /** Reads an absent key that has every prefix of {@code key}. It does not retry, so that a throttled prefix does not pass. */

@@ -1,12 +1,17 @@
 package io.epochstore.core.tools.repair;
 
 import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.inspect.ToolObjectStore;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
@@ -47,14 +52,7 @@ public final class Repair {
             Environment environment,
             RepairOptions options,
             ToIntFunction<String> containerOfName) {
-        // The object may be intact, so only the operator can give it up.
-        this.objects = new ToolObjectStore(
-                objects,
-                buckets,
-                damage -> new IllegalStateException(
-                        damage.getMessage()
-                                + ". Its container was not repaired. Restore a copy of the object, or delete its key and repeat the repair",
-                        damage));
+        this.objects = new ToolObjectStore(objects, buckets, damage -> toRepairFailure(damage, buckets));
         this.buckets = buckets;
         this.cluster = cluster;
         this.environment = environment;
@@ -110,5 +108,16 @@ public final class Repair {
         var check = new Fsck(objects, buckets, cluster, environment, options.check());
         progress.checks.add(check);
         return check;
+    }
+
+    /** The object may be intact, so only the operator can give it up. A quorum may not need a log copy that does not answer. */
+    private static RuntimeException toRepairFailure(CorruptObjectException unreadable, BucketDirectory buckets) {
+        String message = unreadable.getMessage()
+                + ". Its container was not repaired. Restore a copy of the object, or delete its key and repeat the repair";
+        boolean mayBeLogCopy = ChunkKey.parse(unreadable.getKey()).orElse(null) instanceof LogKey
+                && !buckets.getRecord().listActive(BucketRecord.Role.LOG).isEmpty();
+        return mayBeLogCopy
+                ? new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, message, unreadable)
+                : new IllegalStateException(message, unreadable);
     }
 }

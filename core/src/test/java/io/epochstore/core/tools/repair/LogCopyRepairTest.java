@@ -17,7 +17,6 @@ import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.core.tools.inspect.StoredSegment;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -163,12 +162,7 @@ class LogCopyRepairTest {
                     cluster.environment,
                     FsckOptions.FULL);
 
-            KnownBug.expectFailure(
-                    "bug-unreadable-object-taken-for-outage",
-                    () -> assertThatCode(() -> assertThat(fsck.run().problems())
-                                    .extracting(Problem::subject)
-                                    .contains(key))
-                            .doesNotThrowAnyException());
+            assertThat(fsck.run().problems()).extracting(Problem::subject).contains(key);
         });
     }
 
