@@ -6,6 +6,9 @@
 - **Cause.** If no chunk of the epoch survives, the backup has the same objects as one of an epoch that wrote nothing. If it has the start of the journal, it has the same objects as a
   backup whose journal is only older than its chunks, which is a valid earlier state.
 - **Not fixed.** No check of the restored objects can tell these cases apart, so nothing was built. Treating both as damage would seal the segments of every idle container, or of every backup of a running store.
-  An owner could write a permanent object with its first commit, which would expose only the first case. `accept-restore` could instead compare the store with the cluster's evidence, if that survives.
+- **Proof that no complete fix exists.** Let a backup list the keys, and copy them only after the cluster has collected all that it ever will. It then has only the permanent objects
+  from before its listing. Two histories that differ by one commit give the same backup, unless that commit wrote a permanent object. So every commit would need one, and
+  the store would grow with their number in spite of retention. The cluster's evidence does not help: it shows that the store is behind, which the operator accepts, but not when the backup began.
+- **Not built.** A permanent object at each epoch's first commit would expose the first case, but not the second. It needs a new kind of object, and recovers nothing.
 - **Mitigated.** In the second case, the audit [quarantines](bug-audit-deletes-earlier-epoch-copy.md) the chunks of the missing records, and `fsck` lists them.
 - **Test.** `RestoreTest.epochOfWhichNoChunkSurvivesIsNotDiscardedWithoutAReport`, an expected failure.

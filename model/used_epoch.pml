@@ -4,7 +4,7 @@
  *   MUTANT_SERVE_USED_EPOCH     the second claimant reads no other key of its epoch
  *   UNSAFE_OMIT_NEXT_RECORD     it does not read the next epoch's record
  *   UNSAFE_IDLE_FIRST_OWNER     the first owner has written nothing else at the time of the losses
- *   UNSAFE_COLLECTION_BETWEEN_READS   one read of the round is delayed until its key has been collected
+ *   UNSAFE_COLLECTION_BETWEEN_READS   the reads of a slow round are not repeated in order
  * Code: second_claimant is Takeover.verifyEpochUnused; first_owner is EpochOwner, Handoff and the successor's Collector. */
 
 bit claim = 1;                  /* the record and journal slot 1 */
@@ -37,7 +37,12 @@ active proctype second_claimant() {
   used = next_record || second_journal_slot;
   used = used || first_log_slot;
 #else
-  used = first_log_slot || second_journal_slot || next_record;
+  if
+  :: used = first_log_slot || second_journal_slot || next_record
+  :: used = first_log_slot;     /* the repetition after a slow round */
+     used = used || second_journal_slot;
+     used = used || next_record
+  fi;
 #endif
 #endif
   assert(used)

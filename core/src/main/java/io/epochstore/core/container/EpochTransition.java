@@ -36,6 +36,9 @@ final class EpochTransition {
     /** Usually covers those rows, so that the warm-up takes three rounds: an index, the first block and the rest. */
     private static final int WARM_UP_READ_AHEAD_BLOCKS = 16;
 
+    /** In a longer round, another owner of the epoch can have written and collected between the requests. */
+    private static final Duration MAX_CONFIRMATION_ROUND = Duration.ofSeconds(1);
+
     private final String nodeId;
     private final EpochScope scope;
     private final Environment environment;
@@ -175,9 +178,13 @@ final class EpochTransition {
 
             var _ = RequestClass.APPEND.call(() -> warmUpTables(state.journal()));
 
+            long confirmationStartNanos = environment.clock().nanoTime();
             CompletableFuture<JournalState> confirmation = journal.confirmClaim(takeover.getAttemptId());
             takeover.verifyEpochUnused(state.journal());
             tasks.await(confirmation);
+            if (environment.clock().nanoTime() - confirmationStartNanos > MAX_CONFIRMATION_ROUND.toNanos()) {
+                takeover.verifyEpochUnusedInOrder(state.journal());
+            }
             // After a fallback to a takeover, another owner may have deleted names in the granted epoch.
             List<Long> minimumNameVersions = grant != null
                             && takeover.getAttemptId().equals(grant.position().attemptId())

@@ -331,14 +331,27 @@ public final class Takeover {
      * @throws FencedException if the epoch of {@code firstVersion} already has a later slot or a successor
      */
     public void verifyEpochUnused(JournalState firstVersion) {
+        throwIfAnyExists(listKeysOfUsedEpoch(firstVersion));
+    }
+
+    /** Like {@link #verifyEpochUnused}, in one round for each key, so that no collection between the reads can hide an owner. */
+    public void verifyEpochUnusedInOrder(JournalState firstVersion) {
+        listKeysOfUsedEpoch(firstVersion).forEach(key -> throwIfAnyExists(List.of(key)));
+    }
+
+    /** Each key is collected only after a later one exists. */
+    private List<ChunkKey> listKeysOfUsedEpoch(JournalState firstVersion) {
         long epoch = firstVersion.epoch();
         int recordBucket = store.buckets().locate(new EpochKey(store.containerId(), epoch).format());
-        List<ChunkKey> keys = Stream.<ChunkKey>of(
-                        firstVersion.getJournalKey(JournalState.FIRST_SLOT + 1),
+        return Stream.<ChunkKey>of(
                         firstVersion.listLogCopies(0).getFirst(),
+                        firstVersion.getJournalKey(JournalState.FIRST_SLOT + 1),
                         new EpochKey(store.containerId(), epoch + 1))
                 .filter(key -> store.buckets().locate(key.format()) == recordBucket)
                 .toList();
+    }
+
+    private void throwIfAnyExists(List<ChunkKey> keys) {
         int firstPresent = store.rereadOnFailure(() -> epochs.probeKeys(keys)).indexOf(true);
         if (firstPresent >= 0) {
             throw new FencedException(keys.get(firstPresent), "another process has used or ended the claimed epoch");

@@ -149,6 +149,26 @@ class LogLossTest {
         });
     }
 
+    @Test
+    void claimantWhoseFirstJournalSlotIsDelayedDoesNotServeAUsedEpoch() {
+        runScenario(cluster -> {
+            CompletableFuture<Void> release = cluster.holdCreates("late", "/journal/");
+            Container late = cluster.createContainer("late", TestCluster.CONTAINER_ID);
+            CompletableFuture<Boolean> opened = late.open(TakeoverHint.NONE).handle((_, failure) -> failure == null);
+            cluster.sleepMillis(1000);
+            assertThat(cluster.getObjects().remove("c3/epoch/E1")).isNotNull();
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.append(owner, writer.newAppend(1, "acknowledged"));
+            assertThat(cluster.getObjects().remove("c3/E1/journal/O1")).isNotNull();
+
+            release.complete(null);
+
+            assertThat(cluster.await(opened)).isFalse();
+            assertThat(cluster.readAll(owner, writer)).isEqualTo("acknowledged");
+        });
+    }
+
     /** Of the keys that the second claimant reads, only {@code remainingKey} exists. */
     @ParameterizedTest
     @ValueSource(strings = {"c3/E1/log/O0", "c3/E1/journal/O2", "c3/epoch/E2"})
