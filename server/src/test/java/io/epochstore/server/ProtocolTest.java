@@ -186,6 +186,41 @@ class ProtocolTest {
     }
 
     @Test
+    void halfClosedCallEndsWithItsLastSubscription() throws Exception {
+        long segmentId = cluster.createSegment(1);
+        BlockingClientCall<SubscribeRequest, SubscribeResponse> call = segments.subscribe();
+        call.write(SubscribeRequest.newBuilder()
+                .addStarts(
+                        SubscriptionStart.newBuilder().setSegmentId(segmentId).setLimitOffset(Long.MAX_VALUE))
+                .build());
+        call.halfClose();
+
+        cluster.getClient()
+                .openWriter(segmentId)
+                .join()
+                .append(ByteString.copyFromUtf8("data"))
+                .join();
+        assertThat(call.read())
+                .isNotNull()
+                .extracting(SubscribeResponse::getPayload)
+                .isEqualTo(ByteString.copyFromUtf8("data"));
+
+        cluster.getClient().sealSegment(segmentId).join();
+        assertThat(call.read().getEventsList())
+                .extracting(SubscriptionEvent::getEndOfSegment)
+                .containsExactly(true);
+        assertThat(call.read()).isNull();
+    }
+
+    @Test
+    void halfClosedCallWithoutSubscriptionsEnds() throws Exception {
+        BlockingClientCall<SubscribeRequest, SubscribeResponse> call = segments.subscribe();
+        call.halfClose();
+
+        assertThat(call.read()).isNull();
+    }
+
+    @Test
     void stalledReadersDelayNeitherAppendsNorOtherReads() throws Exception {
         long segmentId = cluster.createSegment(2);
         byte[] payload = new byte[ProtocolLimits.MAX_APPEND_BYTES];

@@ -18,6 +18,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest> {
     private final ResponseStream<PayloadResponse> responses;
     private final SubscriptionStream stream;
     private final SubscribeLimiter limiter;
+    private CompletableFuture<Void> lastRequest = CompletableFuture.allOf();
 
     SubscribeCall(
             RequestRouter router,
@@ -52,8 +53,8 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest> {
 
     @Override
     public void onNext(SubscribeRequest request) {
-        Futures.addListener(
-                applyRequest(request, stream, limiter), () -> responses.runWhenReady(responses::requestNext));
+        lastRequest = applyRequest(request, stream, limiter);
+        Futures.addListener(lastRequest, () -> responses.runWhenReady(responses::requestNext));
     }
 
     @Override
@@ -63,6 +64,6 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest> {
 
     @Override
     public void onCompleted() {
-        responses.finishCall(Status.OK);
+        Futures.addListener(lastRequest, () -> stream.runWhenEmpty(() -> responses.finishCall(Status.OK)));
     }
 }

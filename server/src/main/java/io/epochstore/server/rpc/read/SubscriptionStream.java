@@ -103,6 +103,9 @@ public final class SubscriptionStream {
     @GuardedBy("this")
     private boolean closed;
 
+    @GuardedBy("this")
+    private Runnable onEmpty = () -> {};
+
     /** Creates a stream. The transport closes {@code sendAccount} when it has sent or discarded all events. */
     public SubscriptionStream(
             RequestRouter router,
@@ -165,10 +168,19 @@ public final class SubscriptionStream {
         return processed;
     }
 
+    /** Runs the idempotent {@code action} once the sink has the last event of every subscription. No request may follow. */
+    synchronized void runWhenEmpty(Runnable action) {
+        onEmpty = action;
+        flush();
+    }
+
     private synchronized void flush() {
         try {
             sink.flush();
             scheduleWakeup();
+            if (subscriptions.isEmpty()) {
+                onEmpty.run();
+            }
         } catch (RuntimeException defect) {
             abort(defect);
         }
