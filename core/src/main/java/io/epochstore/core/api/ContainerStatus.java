@@ -7,12 +7,14 @@ import java.time.Duration;
  *
  * @param hint the current epoch and its journal and log positions
  * @param commitPending whether an operation waits for its log commit, or all requests for a renewal of the epoch
+ * @param checkpointOverdue whether a late checkpoint holds memory that appends need, so that they may never reach the log
  */
 public record ContainerStatus(
         int containerId,
         State state,
         TakeoverHint hint,
         boolean commitPending,
+        boolean checkpointOverdue,
         Load load,
         Backlog backlog,
         TakeoverCost takeover,

@@ -213,6 +213,8 @@ final class ContainerLifecycle {
                 state,
                 current == null ? lastPosition : current.getPosition(),
                 phase == Phase.RENEWING || (current != null && current.isCommitPending()),
+                current != null
+                        && current.isCheckpointOverdue(node.appendMemory().getBudget()),
                 instance.load().toLoad(),
                 current == null ? ContainerStatus.Backlog.NONE : current.getBacklog(),
                 takeoverCost,

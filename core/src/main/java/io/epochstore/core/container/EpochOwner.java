@@ -335,8 +335,12 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
 
     /** A late checkpoint may only be slow, so such containers may together hold as much of {@code budget} as a single one may. */
     boolean isCheckpointStalled(MemoryBudget budget) {
-        return isJournalUnreachable
-                || (checkpointer.isStalled() && budget.getFreeBytes() < budget.getEffectiveCapacityBytes() / 4);
+        return isJournalUnreachable || isCheckpointOverdue(budget);
+    }
+
+    /** Returns whether a checkpoint is late while {@code budget} is nearly full. Thread-safe. */
+    boolean isCheckpointOverdue(MemoryBudget budget) {
+        return checkpointer.isStalled() && budget.getFreeBytes() < budget.getEffectiveCapacityBytes() / 4;
     }
 
     /** With separate log buckets, commits continue without the journal, and can fill the budget before any checkpoint is late. */

@@ -118,6 +118,27 @@ class BackpressureTest {
     }
 
     @Test
+    void containerReportsAWaitWhileItsFailingCheckpointHoldsTheBudget() {
+        runScenario(
+                ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(2_000_000)), 1, cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    cluster.injectFault(
+                            request -> request.key().matches(".*/(pack|segment)/.*"), TestCluster.TRANSIENT_FAILURE);
+                    for (long sequence = 1; sequence <= 19; sequence++) {
+                        cluster.append(container, writer.newAppend(sequence, PAYLOAD.repeat(10)));
+                    }
+
+                    cluster.sleepMillis(10_000);
+                    assertThat(container.getStatus().checkpointOverdue()).isTrue();
+
+                    cluster.clearFaults();
+                    cluster.await(container.checkpointNow());
+                    assertThat(container.getStatus().checkpointOverdue()).isFalse();
+                });
+    }
+
+    @Test
     void slowCheckpointRefusesNoAppendWhileTheBudgetHasRoom() {
         runScenario(
                 ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(2_000_000)), 1, cluster -> {

@@ -99,8 +99,15 @@ public final class ContainerHost implements AutoCloseable {
         boolean anyOpened = false;
         for (int containerId = 0; containerId < supervisors.size(); containerId++) {
             ContainerSupervisor supervisor = supervisors.get(containerId);
-            Optional<ContainerStatus> status = supervisor.getInstance().flatMap(ContainerInstance::getServingStatus);
-            if (status.isPresent() && !status.get().isDamaged()) {
+            Optional<ContainerStatus> status = supervisor
+                    .getInstance()
+                    .flatMap(ContainerInstance::getServingStatus)
+                    .filter(serving -> !serving.isDamaged());
+            progressMeters
+                    .get(containerId)
+                    .recordCheckpoint(
+                            status.filter(ContainerStatus::checkpointOverdue).isPresent(), interval);
+            if (status.isPresent()) {
                 anyOpened |= progressMeters
                         .get(containerId)
                         .recordServing(status.get().hint(), status.get().commitPending(), interval);

@@ -4,7 +4,7 @@ import io.epochstore.core.api.TakeoverHint;
 import java.time.Duration;
 
 /**
- * Measures for how long one container has waited on this node, to open or to commit. The time spans instances, so that
+ * Measures for how long one container has waited on this node, to open, commit or checkpoint. The time spans instances, so that
  * epochs that fail repeatedly do not look like progress. Not thread-safe.
  */
 final class ProgressMeter {
@@ -12,6 +12,7 @@ final class ProgressMeter {
     private boolean opened;
     private boolean waiting;
     private long waitMillis;
+    private long checkpointWaitMillis;
 
     /** Records an {@code interval} without a serving instance. {@code mustServe} says whether clients wait for one. */
     void recordNotServing(boolean mustServe, Duration interval) {
@@ -33,6 +34,11 @@ final class ProgressMeter {
         return firstOpen;
     }
 
+    /** Commits do not end this wait, since small appends may still fit while larger ones are refused or left unread. */
+    void recordCheckpoint(boolean overdue, Duration interval) {
+        checkpointWaitMillis = overdue ? checkpointWaitMillis + interval.toMillis() : 0;
+    }
+
     /** Records that another container has opened. Takeovers queue for memory, so that is progress for all of them. */
     void recordOtherTakeover() {
         if (!opened) {
@@ -41,6 +47,6 @@ final class ProgressMeter {
     }
 
     long getWaitMillis() {
-        return waiting ? waitMillis : 0;
+        return Math.max(checkpointWaitMillis, waiting ? waitMillis : 0);
     }
 }

@@ -98,12 +98,12 @@ public final class ReadComparison {
         scheduler.sleep(COMPARISON_INTERVAL);
     }
 
-    /** Throws if the failure gives no verdict on {@code key}, because a bucket is throttling or unreachable. */
+    /** Throws if the failure gives no verdict on {@code key}, because its bucket is throttling or unreachable. */
     private boolean readsIntact(String key) {
         try {
             return context.scheduler().await(context.factory().isObjectIntact(key));
         } catch (ObjectStoreException failure) {
-            if (failure.getKind() == ObjectStoreException.Kind.THROTTLED || !store.reachesAllBuckets()) {
+            if (failure.getKind() == ObjectStoreException.Kind.THROTTLED || store.isBucketDown(key)) {
                 throw failure;
             }
             return false;

@@ -5,6 +5,7 @@ import io.epochstore.objectstore.ObjectStoreException;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one chunk at a time, from a GET that has failed until one succeeds. Thread-safe. */
@@ -29,11 +30,12 @@ final class FailedReadTracker {
         }
     }
 
-    /** Advances the time, and forgets a failure that the outage of a bucket may explain. */
-    void onTick(boolean reachesAllBuckets) {
+    /** Advances the time, and forgets a failure that the outage of its bucket may explain. */
+    void onTick(Predicate<String> isBucketDown) {
         currentTick.incrementAndGet();
-        if (!reachesAllBuckets) {
-            tracked.set(null);
+        FailedRead read = tracked.get();
+        if (read != null && isBucketDown.test(read.key())) {
+            tracked.compareAndSet(read, null);
         }
     }
 

@@ -83,11 +83,14 @@ public final class StoreMonitor {
         return logHealth.health;
     }
 
-    public boolean reachesAllBuckets() {
-        return buckets.getRecord().listInUse().stream().map(buckets::getStatus).allMatch(BucketStatus::isReachable);
+    /** Returns whether the bucket of {@code key} is in use and unreachable. */
+    public boolean isBucketDown(String key) {
+        int index = buckets.locate(key);
+        return buckets.getRecord().listInUse().contains(index)
+                && !buckets.getStatus(index).isReachable();
     }
 
-    /** Returns, once, a chunk whose GET has failed and has not succeeded for several seconds, although all buckets answer. */
+    /** Returns, once, a chunk whose GET has failed and has not succeeded for several seconds, although its bucket answers. */
     public Optional<String> pollUnreadableKey() {
         return failedReads.pollKey(PARTIAL_STALL_TICKS);
     }
@@ -99,7 +102,7 @@ public final class StoreMonitor {
      */
     public void onTick(boolean verify) {
         buckets.onTick(verify);
-        failedReads.onTick(reachesAllBuckets());
+        failedReads.onTick(this::isBucketDown);
         registerGauges();
         BucketRecord record = buckets.getRecord();
         List<Integer> chunkBuckets = record.listActive(Role.CHUNK);
@@ -165,6 +168,9 @@ public final class StoreMonitor {
         private volatile StoreHealth health = StoreHealth.REACHABLE;
         private int remainingRecoveryTicks;
 
+        /** For how long proof has been needed. An earlier response may precede the fault, and a new process has none. */
+        private long verifyTicks;
+
         void update(List<BucketStatus> needed, boolean verify) {
             long stalledTicks =
                     needed.stream().mapToLong(BucketStatus::stalledTicks).max().orElseThrow();
@@ -175,10 +181,14 @@ public final class StoreMonitor {
             } else if (remainingRecoveryTicks > 0) {
                 health = StoreHealth.SUSPECT;
             } else {
-                health = verify && needed.stream().allMatch(StoreMonitor::isVerified)
+                health = verify
+                                && needed.stream()
+                                        .allMatch(status ->
+                                                isVerified(status) && status.ticksSinceReadAndCreate() <= verifyTicks)
                         ? StoreHealth.VERIFIED
                         : StoreHealth.REACHABLE;
             }
+            verifyTicks = verify ? verifyTicks + 1 : 0;
         }
     }
 }

@@ -3,6 +3,7 @@ package io.epochstore.server.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Exclusion;
@@ -10,7 +11,9 @@ import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.heartbeat.PeerHealth;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +74,23 @@ class ProgressPolicyTest extends ControllerFixture {
 
         assertThat(assignment.getContainers(0).getEpoch()).isEqualTo(2);
         assertThat(getExclusions()).isEmpty();
+    }
+
+    @Test
+    void containerThatStallsOnTwoMembersReachesAThird() {
+        Set<Long> faultyMembers = new HashSet<>();
+        stalls = (member, containerId) -> {
+            if (containerId == 0 && faultyMembers.size() < 2) {
+                faultyMembers.add(member);
+            }
+            return containerId == 0 && faultyMembers.contains(member);
+        };
+        runForSeconds(300);
+
+        assertThat(faultyMembers).hasSize(2);
+        KnownBug.expectFailure(
+                "bug-trial-ends-on-second-faulty-node",
+                () -> assertThat(assignment.getContainers(0).getOwner()).isNotIn(faultyMembers));
     }
 
     @Test

@@ -22,6 +22,18 @@ class ProgressMeterTest {
     }
 
     @Test
+    void commitDoesNotEndTheWaitForAnOverdueCheckpoint() {
+        for (long logOffset = 1; logOffset <= 3; logOffset++) {
+            meter.recordCheckpoint(true, INTERVAL);
+            meter.recordServing(new TakeoverHint(1, 0, logOffset), false, INTERVAL);
+        }
+        assertThat(meter.getWaitMillis()).isEqualTo(3_000);
+
+        meter.recordCheckpoint(false, INTERVAL);
+        assertThat(meter.getWaitMillis()).isZero();
+    }
+
+    @Test
     void epochsThatOpenButNeverCommitAreNoProgress() {
         for (long epoch = 1; epoch <= 3; epoch++) {
             assertThat(meter.recordServing(new TakeoverHint(epoch, 0, 0), false, INTERVAL))

@@ -12,10 +12,13 @@ import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.Failover;
 import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -128,6 +131,30 @@ class FailoverScenarioTest {
         });
     }
 
+    @Test
+    void ownerWhoseReadsAloneTimeOutLosesItsContainerWithinTheBound() {
+        runWithStoredPayload((run, read) -> {
+            String owner = run.getFirstSegmentOwner();
+            run.getCluster()
+                    .getStore()
+                    .setFaultInjector(request ->
+                            request.clientName().equals(owner) && request.key().contains("/segment/")
+                                    ? new StoreFault.Defer(run.getScheduler().fork("timeout", () -> {
+                                        run.getScheduler().sleep(Duration.ofSeconds(10));
+                                        return new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT);
+                                    }))
+                                    : new StoreFault.None());
+
+            CompletableFuture<Boolean> succeeded = run.getScheduler().fork("read", () -> run.waitUntil(read));
+            Duration latency = run.getScheduler().await(run.measureLatency(succeeded));
+
+            assertThat(succeeded).isCompletedWithValue(true);
+            KnownBug.expectFailure(
+                    "bug-timed-out-reads-delay-exclusion",
+                    () -> assertThat(latency).isLessThan(MAX_CALL_LATENCY));
+        });
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"REJECTED", "TRANSIENT"})
     void readsThatAreRefusedForAllNodesExcludeNoNode(ObjectStoreException.Kind kind) {
@@ -150,6 +177,52 @@ class FailoverScenarioTest {
 
             assertThat(run.waitUntil(() -> hasExclusionForWrongReads(run))).isFalse();
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownerReopensWithoutZooKeeper(boolean firstClaimFails) {
+        ClusterSimulation.runScript(
+                0,
+                2,
+                run -> run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
+                    long segmentId = run.getWorkload().getFirstSegmentId();
+                    SegmentWriter writer = scheduler.await(client.openWriter(segmentId));
+                    SimulatedZooKeeper zooKeeper = run.getCluster().getZooKeeper();
+                    SimulatedZooKeeper.Snapshot snapshot = zooKeeper.takeSnapshot();
+                    zooKeeper.stopServer();
+                    int containerId = Routing.getContainerOfSegment(segmentId);
+                    long epoch = run.getCluster()
+                            .getAssignments()
+                            .getAssignment()
+                            .getContainers(containerId)
+                            .getEpoch();
+                    // One PUT of the log is rejected, and at most one of the journal.
+                    Set<Boolean> rejections = new HashSet<>();
+                    String rejectedKeys = "c%d/E%d/log/.*".formatted(containerId, epoch)
+                            + (firstClaimFails ? "|c%d/E%d/journal/.*".formatted(containerId, epoch + 1) : "");
+                    run.getCluster()
+                            .getStore()
+                            .setFaultInjector(request -> request.operation() == StoreRequest.Operation.CREATE
+                                            && request.key().matches(rejectedKeys)
+                                            && rejections.add(request.key().contains("/log/"))
+                                    ? new StoreFault.Fail(ObjectStoreException.Kind.REJECTED)
+                                    : new StoreFault.None());
+
+                    CompletableFuture<?> append = writer.append(new byte[100]);
+                    boolean isServed = scheduler.awaitCompletion(append, MAX_CALL_LATENCY);
+                    zooKeeper.startServer(snapshot);
+                    scheduler.await(append);
+
+                    assertThat(rejections).hasSize(firstClaimFails ? 2 : 1);
+                    if (firstClaimFails) {
+                        KnownBug.expectFailure(
+                                "bug-own-claim-blocks-reopening",
+                                () -> assertThat(isServed).isTrue());
+                    } else {
+                        assertThat(isServed).isTrue();
+                    }
+                })));
     }
 
     @Test

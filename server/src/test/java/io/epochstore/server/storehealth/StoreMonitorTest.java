@@ -8,8 +8,10 @@ import io.epochstore.core.bucket.BucketConnector;
 import io.epochstore.core.bucket.BucketEditor;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.InMemoryObjectStore;
+import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
@@ -25,9 +27,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,10 +72,24 @@ class StoreMonitorTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatStartsOrResumesDuringAnOutageVerifiesNothing(boolean answeredBeforePause) {
+        runScenario((monitor, scheduler) -> {
+            for (int index = 0; answeredBeforePause && index < 100; index++) {
+                monitor.getStore().create("key-" + index, Unpooled.wrappedBuffer(new byte[1]));
+                monitor.getStore().exists("key-" + index);
+            }
+            hangingMethods.addAll(List.of("read", "create"));
+
+            assertThat(runTicks(monitor, scheduler, true)).doesNotContain(StoreHealth.VERIFIED);
+        });
+    }
+
     @Test
     void idleNodeVerifiesHealthyStoreWithOneProbeObject() {
-        runScenario((monitor, scheduler) ->
-                assertThat(runTicks(monitor, scheduler, true)).containsExactly(StoreHealth.VERIFIED));
+        runScenario((monitor, scheduler) -> assertThat(runTicks(monitor, scheduler, true))
+                .containsExactly(StoreHealth.REACHABLE, StoreHealth.VERIFIED));
         assertThat(healthyBucket.getObjects()).containsOnlyKeys(ClusterRecord.KEY, ProbeObjects.HEALTH_KEY);
     }
 
@@ -120,6 +138,41 @@ class StoreMonitorTest {
                     .endsWith(lostCount == 1 ? StoreHealth.VERIFIED : StoreHealth.UNREACHABLE);
             assertThat(monitor.getLogHealth()).isEqualTo(monitor.getHealth());
         });
+    }
+
+    @Test
+    void outageOfAnotherBucketDoesNotExplainAFailedRead() {
+        new Simulation(1).run(environment -> {
+            String chunkKey = "c0/E1/pack/O0.b0";
+            var monitor = new StoreMonitor(
+                    new ClusterRecord(new UUID(1, 2), 1, List.of("reachable", "down")),
+                    List.of(createBucketWithFailingReads(chunkKey::equals), createBucketWithFailingReads(_ -> true)),
+                    _ -> createBucket(),
+                    environment,
+                    new SimpleMeterRegistry());
+            assertThat(runTicks(monitor, environment.scheduler(), true)).endsWith(StoreHealth.UNREACHABLE);
+
+            for (String key : List.of("c0/E1/pack/O1.b1", chunkKey)) {
+                assertThatThrownBy(() -> monitor.getStore().exists(key)).isInstanceOf(ObjectStoreException.class);
+                runTicks(monitor, environment.scheduler(), false);
+                runTicks(monitor, environment.scheduler(), false);
+
+                assertThat(monitor.pollUnreadableKey())
+                        .isEqualTo(Optional.of(key).filter(chunkKey::equals));
+            }
+        });
+    }
+
+    private static ObjectStore createBucketWithFailingReads(Predicate<String> failsRead) {
+        return new ForwardingObjectStore(createBucket()) {
+            @Override
+            public Optional<ObjectContent> read(String key, ByteRange range) {
+                if (failsRead.test(key)) {
+                    throw new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, "GET " + key + " timed out");
+                }
+                return super.read(key, range);
+            }
+        };
     }
 
     private void runScenario(BiConsumer<StoreMonitor, Scheduler> scenario) {
