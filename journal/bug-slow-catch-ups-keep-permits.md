@@ -9,9 +9,20 @@
 - **Cost.** Under contention, a slow subscription needs a GET for each turn. A later one waits about 10 s for each 448 before it, or each 50 with buffers of 4 MiB.
 - **Test.** `TailTest.slowCatchUpsDoNotExcludeLaterOnes`.
 
-## Still open
+## The turns were too long
 
 - **Found by** an independent model tester of that fix.
-- **Symptom.** Of 300 slow replays on a real node, 49 more received their first byte every 10 s, the last after 66 s. The bound of 30 s thus fails from about 150.
-- **Cause.** The first turn of each catch-up holds a full buffer for `CatchUp.QUANTUM_DURATION`. No fix was tried.
-- **Test.** `TailTest.subscriptionsBehindHundredsOfSlowCatchUpsStartWithin30Seconds`, an expected failure.
+- **Symptom.** Of 300 slow replays on a real node, 49 more received their first byte every 10 s, the last after 66 s. The bound of 30 s thus failed from about 150.
+- **Cause.** Each turn took 10 s however many waited, and the first one held a full buffer. Also, once a catch-up had yielded its permit, the others saw no
+  waiter until the next request for one, so only a few of them yielded for each batch of new limits.
+- **Fix.** A turn lasts 5 s divided by the number of waiters for each holder, and at least 0.9 s. Queued subscriptions count as waiters.
+  While readers wait for memory, a catch-up of unknown rate reads only up to its limit, and at least 64 KiB.
+- **Result.** RESULT
+- **Cost.** Under contention, a slow subscription needs a GET about every 5 s.
+- **Test.** `TailTest.subscriptionsBehindHundredsOfSlowCatchUpsStartWithin30Seconds`.
+
+## Still open
+
+A node gives only a few hundred turns per second, and fewer while full buffers hold its memory, so thousands of slow replays still exceed 30 s.
+Without a minimum turn, a replay with a small window would need a GET for each window; that was not built.
+Test: `TailTest.subscriptionsBehindManyThousandsOfSlowCatchUpsStartWithin30Seconds`, an expected failure.

@@ -10,6 +10,7 @@
 - **Cost.** Such a container is refused once it holds a quarter of the free memory, so it buffers less during an outage, or on a store that slow.
 - **Still open.** Two or more containers can fill the budget before they count as stalled, if their checkpoints fail in reachable buckets.
   A share of the free memory for every container would turn ordinary backpressure into refusals. Reserving the overdraft would not help, since the node stops
-  reading append streams at the capacity. Running checkpoints would have to drop their bytes and read them back. None of these was built.
+  reading append streams at the capacity. Reading on once containers count as stalled would make clients resend on a store that is only slow.
+  Running checkpoints would have to drop their bytes and read them back. None of these was built.
 - **Tests.** In `BackpressureTest`: `containersThatCommitButCannotCheckpointLeaveMemoryForOthers`, `containerIsStalledAsSoonAsItsJournalBucketIsUnreachable`,
   and the expected failure `containersThatFillTheBudgetBeforeTheyCountAsStalledLeaveMemoryForOthers`.

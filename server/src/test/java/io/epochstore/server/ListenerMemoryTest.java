@@ -236,6 +236,31 @@ class ListenerMemoryTest {
         assertThat(listener.getEvictionCount("responses") > evictionCount).isEqualTo(evictionExpected);
     }
 
+    /** Such a stream stays open until the socket has accepted its trailers. A second set would be a connection error. */
+    @Test
+    void evictionOfAStreamWithQueuedTrailersKeepsItsConnection() throws Exception {
+        RawConnection connection = openConnection();
+        connection.increaseWindow(0, 1 << 30);
+        byte[] largeInitialWindow = {0, Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE, 1, 0, 0, 0};
+        connection.sendBytes(RawConnection.encodeFrame(Http2FrameTypes.SETTINGS, 0, 0, largeInitialWindow));
+        startReads(connection, /* callCount= */ 300, /* length= */ 100_000);
+        waitUntil("the socket is full", () -> listener.getChargedBytes("responses") > 8 << 20);
+        Thread.sleep(2100); // Exceeds the stall timeout.
+
+        startReads(connection, /* callCount= */ 60, /* length= */ 1 << 20);
+        waitUntil("a call is evicted", () -> listener.getEvictionCount("responses") > 0);
+
+        connection.skipData(16 << 20);
+    }
+
+    private static void startReads(RawConnection connection, int callCount, int length) throws IOException {
+        for (int index = 0; index < callCount; index++) {
+            connection.startCall(SegmentServiceGrpc.getReadMethod());
+            connection.sendLastRequest(
+                    ReadRequest.newBuilder().setMaxLength(length).build().toByteArray());
+        }
+    }
+
     @Test
     void largeGrpcAppendsWaitForMemory() throws Exception {
         for (int index = 0; index < 42; index++) {

@@ -38,6 +38,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -67,6 +68,7 @@ final class TestCluster implements AutoCloseable {
     private final InMemoryObjectStore store = new InMemoryObjectStore(System::currentTimeMillis);
     private final ClusterRecord clusterRecord;
     private final Map<String, Node> nodes = new TreeMap<>();
+    private final Map<String, EventLoopPool> eventLoopsByNode = new ConcurrentHashMap<>();
     private final Set<String> nodesWithoutStore = ConcurrentHashMap.newKeySet();
     private final Set<String> nodesWithoutCreates = ConcurrentHashMap.newKeySet();
     private final Set<String> corruptKeys = ConcurrentHashMap.newKeySet();
@@ -143,6 +145,10 @@ final class TestCluster implements AutoCloseable {
         return nodes.get(nodeId);
     }
 
+    EventLoopPool getEventLoops(String nodeId) {
+        return Objects.requireNonNull(eventLoopsByNode.get(nodeId));
+    }
+
     GetClusterStatusResponse getTopology() {
         return client.getAdmin().getTopology().join();
     }
@@ -178,15 +184,9 @@ final class TestCluster implements AutoCloseable {
                 ZooKeeperSecurity.NONE,
                 ListenerLimits.DEFAULT,
                 containerConfig);
-        nodes.put(
-                nodeId,
-                Node.start(
-                        config,
-                        clusterRecord,
-                        List.of(bucket),
-                        this::openBucket,
-                        new EventLoopPool("event-loop", eventLoopCount),
-                        allocator));
+        var eventLoops = new EventLoopPool("event-loop", eventLoopCount);
+        eventLoopsByNode.put(nodeId, eventLoops);
+        nodes.put(nodeId, Node.start(config, clusterRecord, List.of(bucket), this::openBucket, eventLoops, allocator));
     }
 
     /** Adds a log bucket, which the epochs of later nodes use. */

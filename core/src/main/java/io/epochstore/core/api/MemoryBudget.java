@@ -105,6 +105,14 @@ public final class MemoryBudget {
         return hasWaiters;
     }
 
+    public int countWaiters() {
+        synchronized (pool) {
+            return waitersByTenant.values().stream()
+                    .mapToInt(SequencedSet::size)
+                    .sum();
+        }
+    }
+
     public boolean isLight(String tenant) {
         synchronized (pool) {
             return isLight(tenant, 0);

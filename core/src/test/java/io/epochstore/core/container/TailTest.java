@@ -268,13 +268,30 @@ class TailTest {
                 });
     }
 
+    @ParameterizedTest
+    @CsvSource({"300, 4194304", "3000, 4194304", "5000, 1000"})
+    void subscriptionsBehindHundredsOfSlowCatchUpsStartWithin30Seconds(int subscriptionCount, int length) {
+        assertThat(countSubscriptionsServedIn30Seconds(subscriptionCount, length))
+                .isEqualTo(subscriptionCount);
+    }
+
     @Test
-    void subscriptionsBehindHundredsOfSlowCatchUpsStartWithin30Seconds() {
+    void subscriptionsBehindManyThousandsOfSlowCatchUpsStartWithin30Seconds() {
+        int subscriptionCount = 16_000;
+        int servedCount = countSubscriptionsServedIn30Seconds(subscriptionCount, /* length= */ 1000);
+
+        assertThat(servedCount).isPositive();
+        KnownBug.expectFailure(
+                "bug-slow-catch-ups-keep-permits", () -> assertThat(servedCount).isEqualTo(subscriptionCount));
+    }
+
+    /** Each subscription of a segment of {@code length} bytes raises its limit by one byte each second. */
+    private static int countSubscriptionsServedIn30Seconds(int subscriptionCount, int length) {
+        var servedCount = new AtomicInteger();
         runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
-            int subscriptionCount = 300;
             Container container = cluster.openContainer("a");
             Writer writer = cluster.createSegment(container, "truck");
-            cluster.append(container, writer.newAppend(1, "x".repeat(4 << 20)));
+            cluster.append(container, writer.newAppend(1, "x".repeat(length)));
             var listener = new RecordingListener();
             TailSession<Long> session = container.openTailSession(listener);
             for (long id = 0; id < subscriptionCount; id++) {
@@ -286,12 +303,9 @@ class TailTest {
                 listener.textById.forEach((id, text) -> session.setLimit(id, text.length() + 1));
             }
 
-            int servedCount = listener.textById.size();
-            assertThat(servedCount).isPositive();
-            KnownBug.expectFailure(
-                    "bug-slow-catch-ups-keep-permits",
-                    () -> assertThat(servedCount).isEqualTo(subscriptionCount));
+            servedCount.set(listener.textById.size());
         });
+        return servedCount.get();
     }
 
     /** The catch-ups of a short segment exhaust the permits, and those of a long one the read budget. */

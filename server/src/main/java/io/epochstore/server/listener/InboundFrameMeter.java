@@ -240,6 +240,7 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
             handler.onError(context, /* outbound= */ false, failure);
         }
         boolean sendsStatus = stream.state().localSideOpen()
+                && !stream.isTrailersSent()
                 && !handler.encoder().flowController().hasFlowControlled(stream);
         if (sendsStatus) {
             var _ = handler.encoder()

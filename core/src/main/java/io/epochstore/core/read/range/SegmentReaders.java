@@ -37,6 +37,11 @@ public final class SegmentReaders {
         return resources.catchUpPermits.hasWaiters() || resources.budget.hasWaiters();
     }
 
+    /** Returns how many readers of the node wait for memory. */
+    public int countMemoryWaiters() {
+        return resources.budget.countWaiters();
+    }
+
     /** Releases the cached pages of the epoch. */
     public void close() {
         cachedStore.close();

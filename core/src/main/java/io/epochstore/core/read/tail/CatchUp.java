@@ -38,9 +38,6 @@ final class CatchUp {
     /** After delivering this much, a catch-up yields its permit to a waiting subscription. */
     private static final long QUANTUM_BYTES = 16 << 20;
 
-    /** This long after it first reached its limit, a catch-up yields its permit and its buffers to waiting readers. */
-    private static final Duration QUANTUM_DURATION = Duration.ofSeconds(10);
-
     private static final long MIN_READ_BYTES = 64 << 10;
 
     /** A subscription that is at most this far behind competes with live ones for its listener, instead of with replays. */
@@ -147,9 +144,7 @@ final class CatchUp {
                             && !subscription.isBelowLimit()
                             && scheduler.hasWaiters(subscription.subscriber))) {
                 close();
-            } else if (!subscription.isBelowLimit()
-                    && recordLimitReached()
-                    && services.readers().hasWaitingReaders()) {
+            } else if (!subscription.isBelowLimit() && recordLimitReached()) {
                 // The next catch-up would otherwise read, and discard, whole buffers again.
                 subscription.maxCatchUpBytes = Math.max(MIN_READ_BYTES, subscription.nextOffset - startOffset);
                 close();
@@ -164,11 +159,12 @@ final class CatchUp {
         }
     }
 
-    /** Returns whether {@link #QUANTUM_DURATION} has passed since the first call. */
+    /** Returns whether readers wait, and the quantum has passed since the first call. */
     private boolean recordLimitReached() {
         long nowNanos = services.context().environment().clock().nanoTime();
         firstLimitNanos = OptionalLong.of(firstLimitNanos.orElse(nowNanos));
-        return nowNanos - firstLimitNanos.getAsLong() >= QUANTUM_DURATION.toNanos();
+        return scheduler.hasWaitingReaders()
+                && nowNanos - firstLimitNanos.getAsLong() >= scheduler.computeQuantumNanos();
     }
 
     private long getAcceptedBytes() {
@@ -186,6 +182,11 @@ final class CatchUp {
 
     private void readNext(long endOffset) {
         if (reader == null) {
+            if (subscription.maxCatchUpBytes == Long.MAX_VALUE
+                    && services.readers().countMemoryWaiters() > 0) {
+                // Its rate is unknown, and bytes beyond its limit could hold the memory for a whole quantum.
+                subscription.maxCatchUpBytes = Math.max(MIN_READ_BYTES, subscription.limitOffset - startOffset);
+            }
             readEndOffset = startOffset + Math.min(endOffset - startOffset, subscription.maxCatchUpBytes);
             reader = services.readers()
                     .openReader(subscription.subscriber.tenant, subscription.segmentId, startOffset, readEndOffset);

@@ -2,6 +2,7 @@ package io.epochstore.core.read.tail;
 
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.runtime.Futures;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,11 +22,20 @@ final class CatchUpScheduler {
                     subscription -> subscription.segmentId)
             .thenComparingLong(subscription -> subscription.serial);
 
+    /** The time in which all waiting readers should get a turn. */
+    private static final Duration ROTATION_PERIOD = Duration.ofSeconds(5);
+
+    /** Bounds the rate of GETs, of which each turn needs one. */
+    private static final Duration MIN_QUANTUM = Duration.ofMillis(900);
+
     private final CatchUp.Services services;
     private final MemoryBudget permits;
 
     /** Each queue is non-empty, and has one request for a permit. */
     private final Map<TailSubscriber<?>, WaitQueue> queues = new HashMap<>();
+
+    private int queuedCount;
+    private int runningCount;
 
     private static final class WaitQueue {
         final NavigableSet<TailSubscription<?>> subscriptions = new TreeSet<>(SEGMENT_ORDER);
@@ -50,7 +60,7 @@ final class CatchUpScheduler {
 
     void addSubscription(TailSubscription<?> subscription) {
         WaitQueue queue = queues.computeIfAbsent(subscription.subscriber, _ -> new WaitQueue());
-        queue.subscriptions.add(subscription);
+        queuedCount += queue.subscriptions.add(subscription) ? 1 : 0;
         if (queue.subscriptions.size() == 1) {
             queue.permit = permits.acquire(subscription.subscriber.tenant, 1);
             startWhenPermitted(subscription.subscriber, queue);
@@ -60,10 +70,14 @@ final class CatchUpScheduler {
     /** Has no effect unless {@code subscription} waits for a permit. */
     void removeSubscription(TailSubscription<?> subscription) {
         WaitQueue queue = queues.get(subscription.subscriber);
-        if (queue != null && queue.subscriptions.remove(subscription) && queue.subscriptions.isEmpty()) {
+        if (queue == null || !queue.subscriptions.remove(subscription)) {
+            return;
+        }
+        queuedCount--;
+        if (queue.subscriptions.isEmpty()) {
             queues.remove(subscription.subscriber);
             if (!queue.permit.cancel(false)) {
-                releasePermit(subscription.subscriber);
+                permits.release(subscription.subscriber.tenant, 1);
             }
         }
     }
@@ -73,11 +87,27 @@ final class CatchUpScheduler {
         return permits.hasWaiters();
     }
 
+    /** Returns whether any reader waits. A queue has no request for a permit between a grant and its next task. */
+    boolean hasWaitingReaders() {
+        return queuedCount > 0 || services.readers().hasWaitingReaders();
+    }
+
     boolean hasWaiters(TailSubscriber<?> subscriber) {
         return queues.containsKey(subscriber);
     }
 
+    /** Returns for how long a catch-up that stops at its limit may keep its permit and buffers while readers wait. */
+    long computeQuantumNanos() {
+        int memoryWaiterCount = services.readers().countMemoryWaiters();
+        double waitersPerPermit = (double) queuedCount / Math.max(1, runningCount);
+        double waitersPerBuffer = (double) memoryWaiterCount / Math.max(1, permits.getUsedBytes() - memoryWaiterCount);
+        double turnCount = Math.max(1, (1 + waitersPerPermit) * (1 + waitersPerBuffer) - 1);
+        return Math.max(MIN_QUANTUM.toNanos(), (long) (ROTATION_PERIOD.toNanos() / turnCount));
+    }
+
+    /** Releases the permit of a catch-up that has ended. */
     void releasePermit(TailSubscriber<?> subscriber) {
+        runningCount--;
         permits.release(subscriber.tenant, 1);
     }
 
@@ -93,6 +123,8 @@ final class CatchUpScheduler {
                 return;
             }
             TailSubscription<?> next = queue.removeNext();
+            queuedCount--;
+            runningCount++;
             if (queue.subscriptions.isEmpty()) {
                 queues.remove(subscriber);
             } else {
