@@ -17,12 +17,12 @@
   waiter until the next request for one, so only a few of them yielded for each batch of new limits.
 - **Fix.** A turn lasts 5 s divided by the number of waiters for each holder, and at least 0.9 s. Queued subscriptions count as waiters.
   While readers wait for memory, a catch-up of unknown rate reads only up to its limit, and at least 64 KiB.
-- **Result.** RESULT
+- **Result.** One run each on a real node: the last first byte came after 12 s for 300 replays of 8 MB, after 33 s for 1,000, and after 19 s for 2,000 of 2 MB.
 - **Cost.** Under contention, a slow subscription needs a GET about every 5 s.
 - **Test.** `TailTest.subscriptionsBehindHundredsOfSlowCatchUpsStartWithin30Seconds`.
 
 ## Still open
 
-A node gives only a few hundred turns per second, and fewer while full buffers hold its memory, so thousands of slow replays still exceed 30 s.
+A node gives only a few hundred turns per second, and fewer while full buffers hold its memory, so the bound of 30 s still fails from about 1,000 slow replays.
 Without a minimum turn, a replay with a small window would need a GET for each window; that was not built.
 Test: `TailTest.subscriptionsBehindManyThousandsOfSlowCatchUpsStartWithin30Seconds`, an expected failure.

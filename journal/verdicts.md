@@ -86,7 +86,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | TLS handshakes are not limited | No bug | Documented. A rate limit is a missing feature |
 | Transfers on a saturated link evict each other | [Partly open](bug-slow-transfers-evict-each-other.md) | Fixed for reads, and for appends on the frame transport |
 | One principal can delay all others | [Open](bug-principal-delays-others.md) | Reproduced in a test; no fix tried, except for [replays](bug-slow-replay-blocks-other-clients.md) |
-| Slow catch-ups exclude later ones | [Partly open](bug-slow-catch-ups-keep-permits.md) | Their turns shorten as more of them wait, but behind thousands the wait exceeds 30 s. Reproduced in a test |
+| Slow catch-ups exclude later ones | [Partly open](bug-slow-catch-ups-keep-permits.md) | Their turns shorten as more of them wait, but from about 1,000 the wait can exceed 30 s. Reproduced in a test |
 | Reads that saturate the CPU get a node failed over | [Open](bug-saturated-node-is-failed-over.md) | Reproduced on real nodes and in a test. One attempt failed |
 | Listings of a damaged container exhaust the calls budget | [Fixed](bug-damaged-container-holds-calls-budget.md) | A page is charged only once its container serves |
 | One replay starves another | [Fixed](bug-replay-starves-other-replays.md) | Waiting replays get a reservation in rotation, and paused live subscriptions a third buffer |
