@@ -45,12 +45,17 @@ public record ProbeObjects(ObjectStore bucket, Environment environment) {
         }
     }
 
-    /** Lists one page of probe objects, and deletes those older than {@link #MAX_AGE}. */
+    /** Lists the probe objects, and deletes those older than {@link #MAX_AGE}. */
     public void deleteExpiredObjects() {
-        deleteObjects(bucket.list(KEY_PREFIX, null).objects().stream()
-                .map(ListPage.Entry::key)
-                .filter(this::isExpired)
-                .toList());
+        String cursor = null;
+        do {
+            ListPage page = bucket.list(KEY_PREFIX, cursor);
+            deleteObjects(page.objects().stream()
+                    .map(ListPage.Entry::key)
+                    .filter(this::isExpired)
+                    .toList());
+            cursor = page.nextCursor();
+        } while (cursor != null);
     }
 
     private boolean isExpired(String key) {

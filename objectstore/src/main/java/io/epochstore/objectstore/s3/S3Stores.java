@@ -36,6 +36,7 @@ public final class S3Stores implements AutoCloseable {
     private final List<ObjectStore> buckets;
     private final ObjectStore store;
     private final Environment environment;
+    private final Map<BucketClient, S3Stores> views = new ConcurrentHashMap<>();
     private final Function<StoreUri, BucketClient> clientFactory;
     private final Map<StoreUri, BucketClient> addedClients = new ConcurrentHashMap<>();
 
@@ -66,7 +67,9 @@ public final class S3Stores implements AutoCloseable {
                     clientName);
         };
         clients = uris.stream().map(clientFactory).toList();
-        buckets = clients.stream().<ObjectStore>map(S3ObjectStore::new).toList();
+        buckets = clients.stream()
+                .<ObjectStore>map(client -> new MinioWriteBarrier(client, environment))
+                .toList();
         store = BucketRouter.of(buckets, environment.scheduler());
     }
 
@@ -76,7 +79,7 @@ public final class S3Stores implements AutoCloseable {
         credentials = parent.credentials;
         clientFactory = parent.clientFactory;
         clients = List.of(client);
-        store = new S3ObjectStore(client);
+        store = new MinioWriteBarrier(client, environment);
         buckets = List.of(store);
     }
 
@@ -120,7 +123,8 @@ public final class S3Stores implements AutoCloseable {
 
     /** Like {@link #openBucket}, as a view that can be inspected. The caller must not close it. */
     public S3Stores selectBucket(String uri) {
-        return new S3Stores(this, addedClients.computeIfAbsent(StoreUri.parse(uri), clientFactory));
+        return views.computeIfAbsent(
+                addedClients.computeIfAbsent(StoreUri.parse(uri), clientFactory), client -> new S3Stores(this, client));
     }
 
     /** Like {@link #getStore}, with the bounded retries that suit a command. */

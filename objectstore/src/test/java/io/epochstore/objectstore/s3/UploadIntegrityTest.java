@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.emulator.Emulator;
 import io.epochstore.emulator.EmulatorOptions;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.SystemEnvironment;
 import io.netty.buffer.ByteBufAllocator;
@@ -34,16 +33,6 @@ class UploadIntegrityTest {
         server.setResponse(404, "<Error><Code>NoSuchKey</Code></Error>", SEAWEEDFS_HEADER);
 
         assertThat(stores.findUnsafeServers()).singleElement().asString().contains("SeaweedFS");
-    }
-
-    @Test
-    void singleServerMinioIsReportedAsUnsafe() {
-        server.setResponse(404, "<Error><Code>NoSuchKey</Code></Error>", "Server: MinIO");
-
-        List<String> findings = stores.findUnsafeServers();
-
-        KnownBug.expectFailure(
-                "bug-minio-power-loss", () -> assertThat(findings).anyMatch(text -> text.contains("power loss")));
     }
 
     @Test

@@ -239,7 +239,11 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
     }
 
     private void deleteExpiredProbes() {
-        context.buckets().forEach(bucket -> new ProbeObjects(bucket, context.environment()).deleteExpiredObjects());
+        for (int index : context.directory().getRecord().listInUse()) {
+            ObjectStore bucket = StoreSession.openStandalone(
+                    context.directory().getBucket(index), context.environment(), RetryPolicy.BOUNDED);
+            new ProbeObjects(bucket, context.environment()).deleteExpiredObjects();
+        }
     }
 
     private void setConflict(Optional<String> latest) {
