@@ -244,6 +244,7 @@ final class WriterSession {
         resolveAppend(append, () -> {
             deliveringSequence.advanceTo(append.sequence);
             append.result.complete(new AppendResult(append.sequence, offset));
+            pipeline.getLoop().getCallbacks().runReservedStages();
             deliveredSequence = append.sequence;
         });
         fillWindow();
