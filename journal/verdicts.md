@@ -59,7 +59,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Another thread runs an append's callback | [Partly open](bug-other-thread-runs-callback.md) | Fixed except between two stages that the JDK attaches directly |
 | `connect` is denied during a slow handshake | [Fixed](bug-slow-handshake-denies-connect.md) | Silence no longer counts as a failure |
 | Concurrent uploads time out | [Open](bug-concurrent-uploads-time-out.md) | Reproduced in a test; no fix tried |
-| Dropped large packets stall appends | [Open](bug-dropped-large-packets-stall-appends.md) | Reproduced in a test; no fix tried |
+| Dropped large packets stall appends | [Fixed](bug-dropped-large-packets-stall-appends.md) | |
 | A move fails a delayed create | [Fixed](bug-move-fails-create.md) | A handoff transfers the deletions, and the client still receives the previous owner's reply |
 | `flush` and `close` deadlock under a callback's lock | [Fixed](bug-flush-waits-for-callbacks.md) | They detect the deadlock, and then wait only for durability. A callback's [`join` of `allOf`](bug-composed-join-deadlocks.md) stays open |
 | Unavailable container blocks a client's other large appends | [Open](bug-oversized-append-blocks-others.md) | A fix broke the memory bound, and was undone |
@@ -75,6 +75,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | 40,000 concurrent reads exclude each node in turn | Open | Not reproduced in two runs with three real nodes and 256 containers, which shared six cores with the store and the clients. One excluded no node during the reads. In the other, with builds on the same cores, one node was excluded as unusable and one was failed over as silent. Only appends, not reads, protect a reported node whose heartbeats are late |
 | SIGTERM drains of 256 containers time out | No bug | On the same cluster with no idle CPU, one of four drains reached the documented limit of 25 s. Without load, a drain took 5 s |
 | Relay keeps a silent connection to the owner | [Fixed](bug-relay-keeps-silent-connection.md) | |
+| Forwarded append on a slow link fails its keepalive | [Fixed](bug-slow-append-fails-keepalive.md) | A regression of the previous fix |
 | Collector prints an uncaught `CancellationException` | [Fixed](bug-uncaught-cancellation-at-epoch-end.md) | Repeated only in a unit test |
 | Compaction repeats a PUT that times out | [Fixed](bug-compaction-repeats-timed-out-put.md) | |
 | Late clock keeps expired store credentials | [Fixed](bug-late-clock-keeps-credentials.md) | |

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Carries the calls to one owner, directly or through a relay: another node that forwards them. Confined to the event loop.
  *
- * <p>When a call fails or a connection stalls, a ping on a new connection decides:
+ * <p>When a call fails or a connection stalls, a padded ping on a new connection decides:
  *
  * <ul>
  *   <li>If the owner accepts it, calls go directly, and stalled connections are replaced.
@@ -171,7 +171,7 @@ final class OwnerPath {
 
     private void probeOwner() {
         if (!directProbe.isPending()) {
-            directProbe.sendPing(CallTarget.ofNode(address, Connection.PROBE_INDEX), this::onDirectProbeResult);
+            directProbe.sendPaddedPing(CallTarget.ofNode(address, Connection.PROBE_INDEX), this::onDirectProbeResult);
         }
     }
 

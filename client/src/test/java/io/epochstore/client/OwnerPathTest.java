@@ -3,7 +3,6 @@ package io.epochstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ReportUnusableNodeRequest.Cause;
 import io.epochstore.protocol.v1.RoutingUpdate;
@@ -62,9 +61,7 @@ class OwnerPathTest extends ScriptedClusterFixture {
             assertThat(writer.append(new byte[100_000])).isNotDone();
 
             boolean forwarded = nodeA.appends.poll(10, TimeUnit.SECONDS) != null;
-            KnownBug.expectFailure(
-                    "bug-dropped-large-packets-stall-appends",
-                    () -> assertThat(forwarded).isTrue());
+            assertThat(forwarded).isTrue();
         }
     }
 

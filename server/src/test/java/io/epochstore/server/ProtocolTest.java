@@ -3,6 +3,7 @@ package io.epochstore.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochstore.client.AdminClient;
@@ -17,6 +18,7 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ListSegmentsRequest;
 import io.epochstore.protocol.v1.OpenWriterItem;
 import io.epochstore.protocol.v1.OpenWriterRequest;
+import io.epochstore.protocol.v1.PingRequest;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
@@ -31,6 +33,7 @@ import io.grpc.health.v1.HealthCheckResponse;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.BlockingClientCall;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -65,6 +68,34 @@ class ProtocolTest {
     static void stopNode() {
         channel.shutdownNow();
         cluster.close();
+    }
+
+    /** The keepalive of a client or a relay waits behind such a request, and only a frame of the node prevents its timeout. */
+    @Test
+    void slowRequestIsAnsweredWithKeepalives() throws Exception {
+        try (var connection = new RawConnection(
+                HostAndPort.fromString(cluster.getNode("node-0").getAddress()).getPort())) {
+            connection.startCall(SegmentServiceGrpc.getAppendMethod());
+            connection.sendPartialRequest(1 << 20, 0);
+
+            int pingCount = 0;
+            for (int frameCount = 0; frameCount < 100 && pingCount < 2; frameCount++) {
+                Thread.sleep(100);
+                connection.sendData(new byte[1000]);
+                pingCount += connection.countReceivedFrames(Http2FrameTypes.PING);
+            }
+
+            assertThat(pingCount).isGreaterThanOrEqualTo(2);
+        }
+    }
+
+    @Test
+    void pingReturnsItsPadding() throws Exception {
+        ByteString padding = ByteString.copyFrom(new byte[9 << 10]);
+
+        assertThat(segments.ping(PingRequest.newBuilder().setPadding(padding).build())
+                        .getPadding())
+                .isEqualTo(padding);
     }
 
     @Test

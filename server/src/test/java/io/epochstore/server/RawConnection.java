@@ -79,11 +79,18 @@ final class RawConnection implements AutoCloseable {
     /** Discards frames until DATA frames have carried at least {@code dataBytes}. */
     void skipData(int dataBytes) throws IOException {
         for (int skippedBytes = 0; skippedBytes < dataBytes; ) {
-            ByteBuffer header = ByteBuffer.wrap(socket.getInputStream().readNBytes(Http2CodecUtil.FRAME_HEADER_LENGTH));
-            int payloadBytes = header.getInt(0) >>> Byte.SIZE;
-            socket.getInputStream().skipNBytes(payloadBytes);
-            skippedBytes += header.get(3) == Http2FrameTypes.DATA ? payloadBytes : 0;
+            ByteBuffer header = skipFrame();
+            skippedBytes += header.get(3) == Http2FrameTypes.DATA ? getPayloadBytes(header) : 0;
         }
+    }
+
+    /** Discards the frames that have arrived, and returns how many had {@code type}. */
+    int countReceivedFrames(byte type) throws IOException {
+        int frameCount = 0;
+        while (socket.getInputStream().available() > 0) {
+            frameCount += skipFrame().get(3) == type ? 1 : 0;
+        }
+        return frameCount;
     }
 
     void sendBytes(byte[] bytes) throws IOException {
@@ -95,7 +102,18 @@ final class RawConnection implements AutoCloseable {
         socket.close();
     }
 
-    private void sendData(byte[] payload) throws IOException {
+    /** Returns the header of the frame. */
+    private ByteBuffer skipFrame() throws IOException {
+        ByteBuffer header = ByteBuffer.wrap(socket.getInputStream().readNBytes(Http2CodecUtil.FRAME_HEADER_LENGTH));
+        socket.getInputStream().skipNBytes(getPayloadBytes(header));
+        return header;
+    }
+
+    private static int getPayloadBytes(ByteBuffer header) {
+        return header.getInt(0) >>> Byte.SIZE;
+    }
+
+    void sendData(byte[] payload) throws IOException {
         sendBytes(encodeFrame(Http2FrameTypes.DATA, 0, streamId, payload));
     }
 }

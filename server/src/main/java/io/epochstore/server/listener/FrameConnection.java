@@ -62,7 +62,7 @@ public final class FrameConnection {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
 
     /** Less than the silence after which a client replaces a connection. */
-    private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
+    static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(1);
 
     /** Closing a socket with unread input resets it, which can discard the last frame. So the client closes first. */
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);

@@ -45,10 +45,14 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
     /** Well below the stall timeout of responses. */
     private static final Duration PROGRESS_SHARING_INTERVAL = Duration.ofMillis(250);
 
+    /** The payload of gRPC's own keepalives. It logs a warning for the acknowledgement of an unknown one. */
+    private static final long KEEPALIVE_PAYLOAD = 0xDEAD;
+
     private final Http2ConnectionHandler handler;
     private final Http2Connection.PropertyKey streamKey;
     private @Nullable ClientConnection connection;
     private long unsharedSentBytes;
+    private long lastKeepaliveNanos = System.nanoTime();
     private long lastSharingNanos = System.nanoTime();
 
     private InboundFrameMeter(Http2ConnectionHandler handler) {
@@ -143,6 +147,9 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
             requests.recordFrame(copy);
             int processedBytes = listener.onDataRead(context, streamId, copy, padding, endOfStream);
             requests.chargeRetainedBytes();
+            if (requests.hasIncompleteMessage()) {
+                sendKeepaliveIfDue(context);
+            }
             return processedBytes;
         } catch (StatusException refusal) {
             abortStream(context, stream, refusal.getStatus());
@@ -160,6 +167,15 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
                     -increment, handler.encoder().flowController().initialWindowSize());
         }
         super.onWindowUpdateRead(context, streamId, increment);
+    }
+
+    /** On a slow link, the client's keepalive waits behind the request that is arriving. Any frame counts as its answer. */
+    private void sendKeepaliveIfDue(ChannelHandlerContext context) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - lastKeepaliveNanos > FrameConnection.KEEPALIVE_INTERVAL.toNanos()) {
+            lastKeepaliveNanos = nowNanos;
+            var _ = handler.encoder().writePing(context, /* ack= */ false, KEEPALIVE_PAYLOAD, context.newPromise());
+        }
     }
 
     private static long estimateCallBytes(Http2Headers headers) {

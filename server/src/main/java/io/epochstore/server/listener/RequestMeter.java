@@ -47,6 +47,10 @@ final class RequestMeter {
         }
     }
 
+    boolean hasIncompleteMessage() {
+        return missingBodyBytes > 0;
+    }
+
     /** Call it after gRPC has processed a frame, so that a request that is consumed at once is never charged. */
     void chargeRetainedBytes() throws StatusException {
         if (!account.tryResize(getRetainedBytes())) {
