@@ -1,7 +1,10 @@
-# Concurrent uploads time out while they are being acknowledged (open)
+# Concurrent uploads timed out while they were being acknowledged
 
 - **Found by** an independent model tester of the clients.
 - **Symptom.** Of 50 `SegmentOutputStream`s that shared 10 Mbit/s, 17 to 19 failed with `OutcomeUnknownException`. Ten succeeded.
-- **Cause.** Each writer has its own [upload window](bug-progressing-upload-times-out.md), which admits 4 MiB before any acknowledgement.
-- **Tried.** No fix yet. The uploads need a shared window, in which an unavailable container does not block the others.
-- **Test.** `ConcurrentUseTest.uploadWindowCountsTheAppendsOfOtherUploads`, an expected failure.
+- **Cause.** Each writer had only its own [upload window](bug-progressing-upload-times-out.md), which admits 4 MiB before any acknowledgement.
+- **Fix.** A second window with the same rule counts the appends of all uploads of a client. In the same case, all 50 succeeded at the rate of the link.
+- **Limit.** Each upload may always have one append, so that an unavailable container cannot block the others. The link must thus carry 256 KiB for each
+  stream within the request timeout, which at 10 Mbit/s is at most about 570 streams.
+- **Cost.** Concurrent uploads need a few more round trips to reach their full rate.
+- **Tests.** `ConcurrentUseTest.uploadWindowCountsTheAppendsOfOtherUploads` and `UploadWindowTest`.

@@ -29,6 +29,7 @@ final class AppendPipeline {
     private final CallDispatcher dispatcher;
     private final RoutingTable routes;
     private final AppendBuffer buffer;
+    private final SharedUploadWindow uploadWindow = new SharedUploadWindow();
     private final SendPacer pacer;
     private final Duration timeout;
     private final Queue<PendingAppend> submitted = new ConcurrentLinkedQueue<>();
@@ -62,6 +63,10 @@ final class AppendPipeline {
 
     AppendBuffer getBuffer() {
         return buffer;
+    }
+
+    SharedUploadWindow getUploadWindow() {
+        return uploadWindow;
     }
 
     Duration getTimeout() {

@@ -1,7 +1,7 @@
 package io.epochstore.client;
 
 /**
- * The number of unacknowledged appends that an upload may have. The request timeout of an append includes its wait behind
+ * The number of unacknowledged appends that an upload, or all uploads of a client together, may have. The request timeout of an append includes its wait behind
  * those, so the window grows only while they are acknowledged well within it. Not thread-safe.
  */
 final class UploadWindow {
@@ -18,7 +18,7 @@ final class UploadWindow {
     }
 
     /** {@code unacknowledgedCount} includes the acknowledged append. An upload that does not use its window does not enlarge it. */
-    void recordAcknowledgement(int unacknowledgedCount, boolean late) {
+    void recordAcknowledgement(long unacknowledgedCount, boolean late) {
         if (late) {
             size = Math.max(MIN_SIZE, size - 1);
         } else if (unacknowledgedCount >= size / 2) {

@@ -59,7 +59,7 @@ final class WriterSession {
     private @Nullable Long callbackWaitStartNanos;
 
     /** Null unless the writer is used for an upload. */
-    private @Nullable UploadWindow uploadWindow;
+    private SharedUploadWindow.@Nullable Upload uploadWindow;
 
     private @Nullable CompletableFuture<Void> uploadWindowOpening;
 
@@ -146,6 +146,7 @@ final class WriterSession {
             pipeline.addActiveWriter(this);
         }
         fillWindow();
+        reportUploadWindow();
     }
 
     /** Returns whether the writer has no unresolved append, in which case its next append activates it again. */
@@ -235,7 +236,6 @@ final class WriterSession {
         if (uploadWindow != null) {
             long lateNanos = TimeUnit.NANOSECONDS.convert(pipeline.getTimeout()) / UploadWindow.TIMEOUT_DIVISOR;
             uploadWindow.recordAcknowledgement(
-                    window.size() + backlog.size(),
                     window.element().hasTimedOut(lateNanos, pipeline.getLoop().nanoTime()));
         }
         PendingAppend append = window.remove();
@@ -255,7 +255,7 @@ final class WriterSession {
     CompletableFuture<Void> whenUploadWindowOpens(long submittedSequence) {
         uploadSequence = Math.max(uploadSequence, submittedSequence);
         if (uploadWindow == null) {
-            uploadWindow = new UploadWindow();
+            uploadWindow = pipeline.getUploadWindow().addUpload();
         }
         if (uploadWindowOpening == null || uploadWindowOpening.isDone()) {
             uploadWindowOpening = new CompletableFuture<>();
@@ -266,9 +266,13 @@ final class WriterSession {
     }
 
     private void reportUploadWindow() {
-        if (uploadWindow != null
-                && uploadWindowOpening != null
-                && (failure != null || uploadWindow.hasRoom(uploadSequence - acknowledgedSequence))) {
+        if (uploadWindow == null) {
+            return;
+        }
+        long awaitedCount = failure == null ? uploadSequence - acknowledgedSequence : 0;
+        uploadWindow.setUnacknowledgedCount(Math.max(awaitedCount, window.size() + backlog.size()));
+        // The later appends of another thread must not extend the wait without a bound.
+        if (uploadWindowOpening != null && (awaitedCount <= 0 || uploadWindow.hasRoom())) {
             uploadWindowOpening.complete(null);
         }
     }

@@ -522,10 +522,7 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
 
         var opening = startBlockingCall(lastWriter::awaitUploadWindow);
 
-        KnownBug.expectFailure(
-                "bug-concurrent-uploads-time-out",
-                () -> assertThatThrownBy(() -> opening.get(10, TimeUnit.SECONDS))
-                        .isInstanceOf(TimeoutException.class));
+        assertThatThrownBy(() -> opening.get(10, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
     }
 
     @Test

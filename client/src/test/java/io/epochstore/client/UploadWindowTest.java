@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +30,50 @@ class UploadWindowTest {
             assertThat(latencyMillis).isLessThan(TIMEOUT_MILLIS * 2 / 3);
             window.recordAcknowledgement(
                     unacknowledgedCount, latencyMillis > TIMEOUT_MILLIS / UploadWindow.TIMEOUT_DIVISOR);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 50, 300})
+    void noAppendOfConcurrentUploadsWaitsForItsTimeout(int uploadCount) {
+        record SentAppend(int uploadIndex, long submissionMillis) {}
+        var sharedWindow = new SharedUploadWindow();
+        var uploads =
+                Stream.generate(sharedWindow::addUpload).limit(uploadCount).toList();
+        int[] unacknowledgedCounts = new int[uploadCount];
+        Queue<SentAppend> sentAppends = new ArrayDeque<>();
+        for (long nowMillis = 0; nowMillis < 10 * TIMEOUT_MILLIS; nowMillis += 210) {
+            for (int index = 0; index < uploadCount; index++) {
+                while (uploads.get(index).hasRoom()) {
+                    sentAppends.add(new SentAppend(index, nowMillis));
+                    uploads.get(index).setUnacknowledgedCount(++unacknowledgedCounts[index]);
+                }
+            }
+            SentAppend oldest = sentAppends.remove();
+            long latencyMillis = nowMillis - oldest.submissionMillis();
+
+            assertThat(latencyMillis).isLessThan(TIMEOUT_MILLIS);
+            var upload = uploads.get(oldest.uploadIndex());
+            upload.recordAcknowledgement(latencyMillis > TIMEOUT_MILLIS / UploadWindow.TIMEOUT_DIVISOR);
+            upload.setUnacknowledgedCount(--unacknowledgedCounts[oldest.uploadIndex()]);
+        }
+    }
+
+    @Test
+    void stalledUploadDoesNotBlockAnother() {
+        var sharedWindow = new SharedUploadWindow();
+        var stalled = sharedWindow.addUpload();
+        stalled.setUnacknowledgedCount(16);
+        var healthy = sharedWindow.addUpload();
+        assertThat(healthy.hasRoom()).isTrue();
+
+        for (int count = 1; count <= 100; count++) {
+            healthy.setUnacknowledgedCount(count);
+            healthy.recordAcknowledgement(/* late= */ false);
+            healthy.setUnacknowledgedCount(count - 1);
+
+            assertThat(healthy.hasRoom()).isTrue();
+            assertThat(stalled.hasRoom()).isFalse();
         }
     }
 }
