@@ -59,7 +59,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Another thread runs an append's callback | [Partly open](bug-other-thread-runs-callback.md) | Fixed except between two stages that the JDK attaches directly |
 | `connect` is denied during a slow handshake | [Fixed](bug-slow-handshake-denies-connect.md) | Silence no longer counts as a failure |
 | Concurrent uploads time out | [Fixed](bug-concurrent-uploads-time-out.md) | The link must carry one append of each within the timeout |
-| Dropped large packets stall appends | [Fixed](bug-dropped-large-packets-stall-appends.md) | |
+| Dropped large packets stall appends | [Partly open](bug-dropped-large-packets-stall-appends.md) | Fixed for a path MTU below 2 KiB |
 | A move fails a delayed create | [Fixed](bug-move-fails-create.md) | A handoff transfers the deletions, and the client still receives the previous owner's reply |
 | `flush` and `close` deadlock under a callback's lock | [Fixed](bug-flush-waits-for-callbacks.md) | They detect the deadlock, and then wait only for durability. A callback's [`join` of `allOf`](bug-composed-join-deadlocks.md) stays open |
 | Unavailable container blocks a client's other large appends | [Open](bug-oversized-append-blocks-others.md) | A fix broke the memory bound, and was undone |

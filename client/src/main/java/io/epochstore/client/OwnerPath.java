@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Carries the calls to one owner, directly or through a relay: another node that forwards them. Confined to the event loop.
  *
- * <p>When a call fails or a connection stalls, a padded ping on a new connection decides:
+ * <p>When a call fails or a connection stalls, a ping on a new connection decides:
  *
  * <ul>
  *   <li>If the owner accepts it, calls go directly, and stalled connections are replaced.
@@ -65,6 +65,9 @@ final class OwnerPath {
     private int peerIndex;
     private int unwatchedPeerIndex;
     private boolean callFailed;
+
+    /** Whether a direct connection has stalled since the last successful direct probe, as it does if large packets are dropped. */
+    private boolean directPathStalled;
 
     /** Why the last direct probe failed, or null if it did not. */
     private @Nullable Cause cause;
@@ -170,8 +173,15 @@ final class OwnerPath {
     }
 
     private void probeOwner() {
-        if (!directProbe.isPending()) {
-            directProbe.sendPaddedPing(CallTarget.ofNode(address, Connection.PROBE_INDEX), this::onDirectProbeResult);
+        if (directProbe.isPending()) {
+            return;
+        }
+        directPathStalled |= relay == null && monitors.values().stream().anyMatch(ConnectionMonitor::isStalled);
+        CallTarget target = CallTarget.ofNode(address, Connection.PROBE_INDEX);
+        if (directPathStalled) {
+            directProbe.sendPaddedPing(target, this::onDirectProbeResult);
+        } else {
+            directProbe.sendPing(target, this::onDirectProbeResult);
         }
     }
 
@@ -183,6 +193,7 @@ final class OwnerPath {
             dispatcher.resetConnection(new Connection(address, Connection.PROBE_INDEX));
         }
         if (ProbeCall.isAccepted(code)) {
+            directPathStalled = false;
             // A denial by the relay, or from before the owner learned the credentials, does not recur.
             resolveDenials(/* permanent= */ relay == null && cause == null);
             cause = null;

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one unary call at a time, with a timeout and no retry, and reports only its status. Confined to the event loop. */
 final class ProbeCall {
-    /** Exceeds a jumbo frame, and fits in TCP's initial congestion window. */
+    /** Exceeds an Ethernet packet. A larger one would time out on slow links that are usable. */
     private static final PingRequest PADDED_PING = PingRequest.newBuilder()
-            .setPadding(ByteString.copyFrom(new byte[9 << 10]))
+            .setPadding(ByteString.copyFrom(new byte[2 << 10]))
             .build();
 
     private final CallDispatcher dispatcher;
@@ -44,7 +44,7 @@ final class ProbeCall {
         sendRequest(target, SegmentServiceGrpc.getPingMethod(), PingRequest.getDefaultInstance(), listener);
     }
 
-    /** Sends a ping that needs packets of the maximum size in both directions. */
+    /** Sends a ping that needs large packets in both directions. */
     void sendPaddedPing(CallTarget target, Consumer<Status.Code> listener) {
         sendRequest(target, SegmentServiceGrpc.getPingMethod(), PADDED_PING, listener);
     }

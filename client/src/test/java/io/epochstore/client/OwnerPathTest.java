@@ -3,6 +3,7 @@ package io.epochstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ReportUnusableNodeRequest.Cause;
 import io.epochstore.protocol.v1.RoutingUpdate;
@@ -54,14 +55,26 @@ class OwnerPathTest extends ScriptedClusterFixture {
 
     @Test
     void forwardsCallsIfThePathToTheOwnerDropsLargePackets() throws Exception {
+        assertThat(isForwardedWithPacketLimit(1400)).isTrue();
+    }
+
+    @Test
+    void forwardsCallsIfThePathToTheOwnerDropsOnlyJumboFrames() throws Exception {
+        boolean forwarded = isForwardedWithPacketLimit(8500);
+
+        KnownBug.expectFailure(
+                "bug-dropped-large-packets-stall-appends",
+                () -> assertThat(forwarded).isTrue());
+    }
+
+    private boolean isForwardedWithPacketLimit(int maxPacketBytes) throws Exception {
         try (var proxy = new SilencingProxy(nodeC)) {
             SegmentWriter writer = openWriterAt(proxy.getAddress());
-            proxy.setMaxReadBytes(1400);
+            proxy.setMaxReadBytes(maxPacketBytes);
 
             assertThat(writer.append(new byte[100_000])).isNotDone();
 
-            boolean forwarded = nodeA.appends.poll(10, TimeUnit.SECONDS) != null;
-            assertThat(forwarded).isTrue();
+            return nodeA.appends.poll(10, TimeUnit.SECONDS) != null;
         }
     }
 
