@@ -72,7 +72,7 @@ final class CallbackFuture<T> extends StageInterceptingFuture<T> {
     }
 
     @Override
-    public boolean complete(T value) {
+    public boolean complete(@Nullable T value) {
         return completeOnce(() -> super.complete(value));
     }
 
@@ -168,7 +168,7 @@ final class CallbackFuture<T> extends StageInterceptingFuture<T> {
     private <U> CallbackFuture<U> publishStage(
             CompletableFuture<U> stage, AtomicReference<List<CompletionStage<?>>> awaited) {
         var published = new CallbackFuture<>(callbacks, awaited, stage);
-        CompletableFuture<CompletableFuture<U>> selected = stage.handle((value, failure) -> {
+        CompletableFuture<CompletionStage<U>> selected = stage.handle((value, failure) -> {
             published.reserveSources();
             // A relay to a completed future would run its dependent actions.
             return published.isDone() ? new CompletableFuture<>() : stage;

@@ -391,11 +391,16 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
     void composedAsynchronousStageRunsNoSynchronousCallback(boolean derived) throws Exception {
         var other = CompletableFuture.completedFuture(new AppendResult(1, 0));
         List<FutureUse> uses = List.of(
-                (result, executor) -> result.thenComposeAsync(CompletableFuture::completedFuture, executor),
-                (result, executor) -> result.thenCombineAsync(other, (first, second) -> first, executor),
-                (result, executor) -> result.exceptionallyAsync(failure -> other.join(), executor),
-                (result, executor) -> result.acceptEitherAsync(new CompletableFuture<>(), value -> {}, executor),
-                (result, executor) -> other.thenCombineAsync(result, (first, second) -> first, executor));
+                (result, executor) -> result.thenComposeAsync(CompletableFuture::completedFuture, executor)
+                        .isDone(),
+                (result, executor) -> result.thenCombineAsync(other, (first, second) -> first, executor)
+                        .isDone(),
+                (result, executor) -> result.exceptionallyAsync(failure -> other.join(), executor)
+                        .isDone(),
+                (result, executor) -> result.acceptEitherAsync(new CompletableFuture<>(), value -> {}, executor)
+                        .isDone(),
+                (result, executor) -> other.thenCombineAsync(result, (first, second) -> first, executor)
+                        .isDone());
 
         for (FutureUse use : uses) {
             var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
@@ -413,7 +418,8 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         var threadNames = listCallbackThreads(
                 result,
                 () -> plain.thenCompose(unused -> result),
-                (future, executor) -> plain.runAfterBothAsync(future, () -> {}, executor));
+                (future, executor) ->
+                        plain.runAfterBothAsync(future, () -> {}, executor).isDone());
 
         KnownBug.expectFailure(
                 "bug-other-thread-runs-callback",
