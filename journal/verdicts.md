@@ -112,7 +112,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A restore of one bucket drops a whole epoch | [Fixed](bug-restore-drops-collected-epoch.md) | [Unless](bug-restore-discards-epoch-silently.md) its journal was partly copied, or none of its chunks survives |
 | After a restore, the audit deletes an earlier epoch's only copy | [Fixed](bug-audit-deletes-earlier-epoch-copy.md) | |
 | `repair` restores discarded bytes after the loss of a table chunk | [Partly open](bug-repair-restores-discarded-bytes.md) | Open if the last records of the restored journal are lost too, where no rule can be right |
-| `repair` ignores a discarded compaction's only copy | [Partly open](bug-repair-ignores-discarded-compaction.md) | Open for epochs after the successor of the restored one |
+| `repair` ignores a discarded compaction's only copy | [Partly open](bug-repair-ignores-discarded-compaction.md) | Open for epochs after the successor of the restored one, after an earlier restore or move, or in an added bucket |
 | `repair` uses a chunk that followed another restore | [Fixed](bug-repair-uses-chunk-of-another-restore.md) | |
 | The collector misses a restore | [Fixed](bug-collector-misses-restore.md) | |
 | `repair` discards the checkpoints of a lost journal tail | [Fixed](bug-repair-discards-lost-journal-tail.md) | If a marker or `--object` shows the loss. Seals all segments if no log chunk survives |

@@ -81,8 +81,16 @@ record ClusterStore(
 
     /** Throws if the store may be a copy that names a bucket of its original, for a command that writes. */
     void requireOwnBuckets() {
-        new StoreOwnership(cluster, stores.getRetryingBuckets(), stores::openBucket, environment)
-                .verifyWritable(buckets.getRecord());
+        createOwnership().verifyWritable(buckets.getRecord());
+    }
+
+    /** See {@link StoreOwnership#hasOneAcceptedCopy}. */
+    boolean hasOneAcceptedCopy() {
+        return createOwnership().hasOneAcceptedCopy();
+    }
+
+    private StoreOwnership createOwnership() {
+        return new StoreOwnership(cluster, stores.getRetryingBuckets(), stores::openBucket, environment);
     }
 
     /** Returns the locations of the buckets, which tell a store from its copies. */

@@ -100,7 +100,7 @@ public final class RepairCommand implements Runnable {
                     target.buckets(),
                     target.cluster(),
                     target.environment(),
-                    options,
+                    options.withOneHistory(target.hasOneAcceptedCopy()),
                     name -> Routing.getContainerOfName(name, containerCount));
             Queue<RepairReport> reports = new ConcurrentLinkedQueue<>();
             try (var _ = new ProgressReporter(command, () -> formatProgress(repair.getProgress(), selected.size()))) {

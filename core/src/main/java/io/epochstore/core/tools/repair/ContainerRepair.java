@@ -111,7 +111,13 @@ final class ContainerRepair {
         }
         onReport.accept(result.report());
         options = new RepairOptions(
-                options.check(), options.reportedKeys(), options.dryRun(), false, options.tables(), options.pageSize());
+                options.check(),
+                options.reportedKeys(),
+                options.dryRun(),
+                false,
+                options.hasOneHistory(),
+                options.tables(),
+                options.pageSize());
         // The check has not reached an epoch whose lost record only the rebuild found.
         return context.isDryRun()
                 || (diagnosis.isComplete()

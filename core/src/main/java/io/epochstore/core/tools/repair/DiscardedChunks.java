@@ -1,6 +1,7 @@
 package io.epochstore.core.tools.repair;
 
 import com.google.common.collect.Sets;
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
@@ -22,6 +23,7 @@ final class DiscardedChunks {
     private final Set<ChunkKey> damagedKeys;
     private final boolean hasLoggedOperation;
     private final boolean hasLostRow;
+    private final boolean hasOneHistory;
 
     /** If the takeover after a restore found damage, it has not skipped the successor of this epoch. */
     private final long fencedEpoch;
@@ -35,7 +37,9 @@ final class DiscardedChunks {
             TableSalvage tables,
             SegmentDrafts segments,
             LogSalvage log,
-            long fencedEpoch) {
+            long fencedEpoch,
+            boolean hasOneHistory) {
+        this.hasOneHistory = hasOneHistory;
         this.context = context;
         this.restorePoints = restorePoints;
         this.tables = tables;
@@ -70,12 +74,36 @@ final class DiscardedChunks {
         for (long epoch : Sets.union(intentsByEpoch.keySet(), Set.of(fencedEpoch))) {
             if (hasLostRow && !restorePoints.mayFollowAnotherRestore(epoch + 1)) {
                 context.listKeys(ChunkKey.formatEpochPrefix(context.getContainerId(), epoch + 1), (key, sizeBytes) -> {
-                    if ((key instanceof PackKey || key instanceof SegmentChunkKey) && contains(key)) {
+                    if (containsDataChunk(key)) {
                         inventory.addKey(key, sizeBytes);
                     }
                 });
             }
         }
+        if (hasLostRow) {
+            addChunksOfLaterEpochs(inventory);
+        }
+    }
+
+    /** Adds the data chunks of all discarded epochs, as far as they are known to continue the restored history. Blocks. */
+    void addChunksOfLaterEpochs(Inventory inventory) {
+        if (!hasOneHistory) {
+            return;
+        }
+        BucketDirectory buckets = context.getStore().buckets();
+        // A takeover has skipped all epochs of the discarded history.
+        long maxEpoch = restorePoints.hasSkippedEpoch() ? fencedEpoch : Long.MAX_VALUE;
+        context.listKeys(ChunkKey.formatContainerPrefix(context.getContainerId()), (key, sizeBytes) -> {
+            if (key.epoch() <= maxEpoch
+                    && containsDataChunk(key)
+                    && buckets.locate(key.format()) < buckets.getRecord().formatBucketCount()) {
+                inventory.addKey(key, sizeBytes);
+            }
+        });
+    }
+
+    private boolean containsDataChunk(ChunkKey key) {
+        return (key instanceof PackKey || key instanceof SegmentChunkKey) && contains(key);
     }
 
     /** Returns whether every byte from after the restore has a row, so that the discarded {@code key} may supply any other. */

@@ -218,7 +218,8 @@ final class JournalSalvage {
     }
 
     private boolean isCollected() {
-        return context.isDamaged(slots.getKey(JournalState.FIRST_SLOT + 1))
+        return (context.isDamaged(slots.getKey(JournalState.FIRST_SLOT + 1))
+                        || context.isDamaged(new EpochKey(context.getContainerId(), epoch + 1)))
                 && LongStream.range(JournalState.FIRST_SLOT + 1, endOffset)
                         .allMatch(offset -> slots.findContent(offset).isEmpty())
                 && readFirstVersion()

@@ -89,7 +89,8 @@ final class Rebuild {
         replay.replayLog(log, rows, journal, tables);
         segments.deleteSupersededSegments();
         segments.distrustAgeLimits();
-        discardedChunks = new DiscardedChunks(context, restorePoints, tables, segments, log, fencedEpoch);
+        discardedChunks = new DiscardedChunks(
+                context, restorePoints, tables, segments, log, fencedEpoch, options.hasOneHistory());
         disposal = new Disposal(context, journal, tables, rows, inventory, restorePoints, discardedChunks);
     }
 
@@ -144,6 +145,7 @@ final class Rebuild {
                         .anyMatch(key ->
                                 key instanceof PackKey || key instanceof SegmentChunkKey || key instanceof LogKey)) {
             spareKeys.listStore();
+            discardedChunks.addChunksOfLaterEpochs(spareKeys);
         }
         var resolver = new SourceResolver(
                 context,

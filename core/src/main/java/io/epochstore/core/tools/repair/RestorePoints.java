@@ -9,6 +9,8 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +35,7 @@ final class RestorePoints {
 
     /** Reads the epoch records up to {@code latestEpoch}. Blocks. */
     RestorePoints(RepairContext context, long latestEpoch) {
+        Set<Long> ownedEpochs = ConcurrentHashMap.newKeySet();
         context.forEachInParallel(
                 LongStream.rangeClosed(Format.FIRST_EPOCH, latestEpoch).boxed().toList(), epoch -> {
                     Optional<EpochRecord> stored = EpochRecord.readUnlessDamaged(context.getStore(), epoch);
@@ -43,7 +46,12 @@ final class RestorePoints {
                     }
                     stored.filter(EpochRecord::isCreatedByRepair).ifPresent(_ -> repairEpochs.add(epoch));
                     stored.filter(found -> found.previousJournalEnd() > JournalState.FIRST_SLOT)
-                            .ifPresent(_ -> epochsWithJournal.add(epoch - 1));
+                            .ifPresent(found -> {
+                                epochsWithJournal.add(epoch - 1);
+                                if (found.repairedLogEnd().isEmpty()) {
+                                    ownedEpochs.add(epoch - 1);
+                                }
+                            });
                     Optional<Boolean> skipped = stored.map(EpochRecord::isSkipped);
                     if (skipped.orElse(true)) {
                         possiblySkippedEpochs.add(epoch);
@@ -52,6 +60,8 @@ final class RestorePoints {
                         skippedEpochs.add(epoch);
                     }
                 });
+        // A takeover reads no journal of a skipped epoch.
+        possiblySkippedEpochs.removeIf(epoch -> ownedEpochs.contains(epoch) && !isSkipped(epoch));
     }
 
     Collection<EpochRecord> getRecordsThatKeepJournals() {
@@ -66,6 +76,10 @@ final class RestorePoints {
     /** Returns whether a repair created {@code epoch}, and no later one adopted a journal that a discarded history had left there. */
     boolean isUsedOnlyByRepair(long epoch) {
         return repairEpochs.contains(epoch) && !epochsWithJournal.contains(epoch);
+    }
+
+    boolean hasSkippedEpoch() {
+        return !skippedEpochs.isEmpty();
     }
 
     boolean isSkipped(long epoch) {

@@ -76,7 +76,8 @@ class MixedBackupSimulationTest {
             cluster.sleepMillis(1000);
             Map<String, byte[]> older = new TreeMap<>(cluster.getObjects());
             Map<Long, String> olderContents = Map.copyOf(contents);
-            int lastEpoch = random.nextInt(1, 3);
+            int lastEpoch = random.nextInt(1, 5);
+            cluster.hasOneHistory = lastEpoch > 2;
             continueHistory(lastEpoch);
             mixBackups(older, new TreeMap<>(cluster.getObjects()));
             List<ChunkExtent> storedExtents = listStoredExtents();

@@ -76,6 +76,9 @@ final class RepairCluster {
     /** Changes what a repair sees of the store. */
     UnaryOperator<ObjectStore> repairStoreDecorator = UnaryOperator.identity();
 
+    /** See {@link RepairOptions}. */
+    boolean hasOneHistory;
+
     private RepairCluster(Simulation simulation, Environment environment, TableSettings tables, Layout layout) {
         this.simulation = simulation;
         this.environment = environment;
@@ -139,7 +142,8 @@ final class RepairCluster {
     }
 
     RepairOptions createOptions(List<ChunkKey> reportedKeys, boolean dryRun, boolean releaseQuarantine) {
-        return new RepairOptions(FsckOptions.FULL, reportedKeys, dryRun, releaseQuarantine, config.table(), PAGE_SIZE);
+        return new RepairOptions(
+                FsckOptions.FULL, reportedKeys, dryRun, releaseQuarantine, hasOneHistory, config.table(), PAGE_SIZE);
     }
 
     RepairProcess startRepair() {

@@ -375,6 +375,17 @@ class RestoredStoreRepairTest {
     }
 
     @Test
+    void compactionOfALaterDiscardedEpochReplacesRowsAfterTheFirstRestore() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            cluster.hasOneHistory = true;
+
+            assertThat(repairBackupWithoutTables(fixture, 3)).isZero();
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
+        });
+    }
+
+    /** The owner records show an earlier restore. */
+    @Test
     void compactionOfALaterDiscardedEpochReplacesRowsThatTheBackupLacks() {
         RepairTest.runScenario((_, fixture) -> {
             long startOffset = repairBackupWithoutTables(fixture, 3);
