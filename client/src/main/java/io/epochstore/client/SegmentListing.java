@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the paged listings of all containers into one stream in name order. It holds one page per container. */
@@ -49,7 +50,35 @@ final class SegmentListing {
         List<ContainerIterator> containers = IntStream.range(0, routes.getContainerCount())
                 .mapToObj(ContainerIterator::new)
                 .toList();
-        return Streams.stream(Iterators.mergeSorted(containers, NAME_ORDER)).map(SegmentInfo::fromMessage);
+        return Streams.stream(new MergedIterator(containers)).map(SegmentInfo::fromMessage);
+    }
+
+    /** A merge drops an iterator that throws, and would continue without its segments. So a failure is permanent. */
+    private static final class MergedIterator implements Iterator<SegmentDescription> {
+        private final Iterator<SegmentDescription> merged;
+        private @Nullable RuntimeException failure;
+
+        MergedIterator(List<ContainerIterator> containers) {
+            merged = Iterators.mergeSorted(containers, NAME_ORDER);
+        }
+
+        @Override
+        public boolean hasNext() {
+            return failure != null || merged.hasNext();
+        }
+
+        @Override
+        public SegmentDescription next() {
+            if (failure != null) {
+                throw failure;
+            }
+            try {
+                return merged.next();
+            } catch (RuntimeException exception) {
+                failure = exception;
+                throw exception;
+            }
+        }
     }
 
     private CompletableFuture<ListSegmentsResponse> requestPage(int containerId, String startAfterName) {

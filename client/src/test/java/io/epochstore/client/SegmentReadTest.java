@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 
 class SegmentReadTest extends ScriptedClusterFixture {
@@ -207,6 +208,17 @@ class SegmentReadTest extends ScriptedClusterFixture {
 
         assertThat(secondPage.request().getStartAfterName()).isEqualTo("c");
         assertThat(names.join()).containsExactly("a", "b", "c", "Ｚ", "🚚");
+    }
+
+    @Test
+    void listingDoesNotContinueWithoutAContainerWhosePageFailed() throws Exception {
+        var listing = CompletableFuture.supplyAsync(() -> client.listSegments("").iterator());
+        nodeA.lists.take().complete(createPage(true, "a"));
+        nodeB.lists.take().complete(createPage(false, "b"));
+        nodeA.lists.take().complete(ListSegmentsResponse.newBuilder().setError(ErrorDetail.newBuilder().setReason(ErrorReason.DATA_CORRUPTED)).build());
+
+        assertThatThrownBy(listing.join()::next).isInstanceOf(RequestRefusedException.class);
+        assertThatThrownBy(listing.join()::next).isInstanceOf(RequestRefusedException.class);
     }
 
     private static ReadResponse createReadResponse(long offset, long endOffset, String data) {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import java.time.OffsetDateTime;
 import picocli.CommandLine.TypeConversionException;
 
 /** Where a read starts. */
@@ -42,7 +43,8 @@ final class StartOptions {
         @Override
         public Instant convert(String text) {
             try {
-                return Instant.parse(text);
+                // ISO 8601 also permits a decimal comma.
+return OffsetDateTime.parse(text.replace(',', '.')).toInstant();
             } catch (DateTimeParseException malformed) {
                 throw new TypeConversionException(
                         "'%s' is not an ISO 8601 time with a zone, such as 2027-01-08T02:00:00Z".formatted(text));
