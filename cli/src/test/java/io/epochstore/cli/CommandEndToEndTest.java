@@ -91,11 +91,11 @@ class CommandEndToEndTest {
                                 .toByteArray(),
                         content))
                 .isEqualTo(-1);
-for (String time : List.of("2020-01-01T00:00:00Z", "2020-01-01T00:00Z", "2020-01-01T00:00:00,5+01:00")) {
-        assertThat(runCommand("segment", "read", name, "--since", time, "--length", "3")
-                        .getText())
-                .isEqualTo("012");
-}
+        for (String time : List.of("2020-01-01T00:00:00Z", "2020-01-01T00:00Z", "2020-01-01T00:00:00,5+01:00")) {
+            assertThat(runCommand("segment", "read", name, "--since", time, "--length", "3")
+                            .getText())
+                    .isEqualTo("012");
+        }
         assertThat(runCommand("segment", "append", name).getText()).contains("Appended 0 bytes");
     }
 

@@ -14,11 +14,11 @@ import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the paged listings of all containers into one stream in name order. It holds one page per container. */

@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.knownbug.KnownBug;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 
 class SegmentReadTest extends ScriptedClusterFixture {
@@ -212,10 +212,15 @@ class SegmentReadTest extends ScriptedClusterFixture {
 
     @Test
     void listingDoesNotContinueWithoutAContainerWhosePageFailed() throws Exception {
-        var listing = CompletableFuture.supplyAsync(() -> client.listSegments("").iterator());
+        var listing =
+                CompletableFuture.supplyAsync(() -> client.listSegments("").iterator());
         nodeA.lists.take().complete(createPage(true, "a"));
         nodeB.lists.take().complete(createPage(false, "b"));
-        nodeA.lists.take().complete(ListSegmentsResponse.newBuilder().setError(ErrorDetail.newBuilder().setReason(ErrorReason.DATA_CORRUPTED)).build());
+        nodeA.lists
+                .take()
+                .complete(ListSegmentsResponse.newBuilder()
+                        .setError(ErrorDetail.newBuilder().setReason(ErrorReason.DATA_CORRUPTED))
+                        .build());
 
         assertThatThrownBy(listing.join()::next).isInstanceOf(RequestRefusedException.class);
         assertThatThrownBy(listing.join()::next).isInstanceOf(RequestRefusedException.class);

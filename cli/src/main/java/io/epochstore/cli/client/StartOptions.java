@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.client.EpochstoreClient;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
-import java.time.OffsetDateTime;
 import picocli.CommandLine.TypeConversionException;
 
 /** Where a read starts. */
@@ -44,7 +44,7 @@ final class StartOptions {
         public Instant convert(String text) {
             try {
                 // ISO 8601 also permits a decimal comma.
-return OffsetDateTime.parse(text.replace(',', '.')).toInstant();
+                return OffsetDateTime.parse(text.replace(',', '.')).toInstant();
             } catch (DateTimeParseException malformed) {
                 throw new TypeConversionException(
                         "'%s' is not an ISO 8601 time with a zone, such as 2027-01-08T02:00:00Z".formatted(text));

@@ -82,6 +82,7 @@ final class BackgroundWork {
         checkpointNow();
         marker.markAll();
         collector.collectAll();
+        collector.verifyNoMarkSkipped();
     }
 
     long createAuditToken() {

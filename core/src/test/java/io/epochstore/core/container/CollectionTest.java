@@ -9,6 +9,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.maintenance.gc.GcSettings;
+import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -316,6 +317,30 @@ class CollectionTest {
                     cluster.await(container.collectNow());
                     assertThat(isTextStored(cluster, "erased bytes")).isFalse();
                     assertThat(getUnreferencedPackBytes(container)).isZero();
+                });
+    }
+
+    @Test
+    void requestedCollectionFailsWhileALogBucketKeepsDeletedBytes() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "deleted");
+                    cluster.append(container, writer.newAppend(1, "erased bytes"));
+                    cluster.sleepMillis(1000);
+                    buckets.loseBucket(1);
+                    cluster.injectFault(request -> request.key().endsWith(".b1"), TestCluster.TRANSIENT_FAILURE);
+                    cluster.sleepMillis(20_000);
+                    cluster.await(container.deleteSegment(writer.segmentId()));
+
+                    CompletableFuture<Void> collection = container.collectNow();
+                    cluster.environment.scheduler().awaitCompletion(collection);
+
+                    assertThat(isTextStored(cluster, "erased bytes")).isTrue();
+                    assertThat(collection).isCompletedExceptionally();
                 });
     }
 

@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,6 +117,21 @@ public final class Collector {
                 followUpCount++;
             }
         });
+    }
+
+    /** Throws if {@link #collectAll} has left a marked chunk in an unreachable log bucket. Blocks. */
+    public void verifyNoMarkSkipped() {
+        context.host()
+                .readDurable(version -> Stream.concat(
+                                version.journal().garbage().stream().flatMap(GarbageRange::streamKeys),
+                                version.metadata().scanGarbage().map(row -> row.key()))
+                        .filter(key -> !isRequired(key))
+                        .findFirst())
+                .ifPresent(key -> {
+                    throw new ObjectStoreException(
+                            ObjectStoreException.Kind.TRANSIENT,
+                            key.format() + " is not deleted, because its bucket is unreachable");
+                });
     }
 
     public GarbageBacklog getBacklog() {

@@ -1,0 +1,8 @@
+# `container collect` succeeded while a log bucket kept deleted bytes
+
+- **Found by** an independent model tester of the operator's tools.
+- **Symptom.** With one of three log buckets down, the command printed "Collected", although that bucket still held a deleted segment's payload.
+- **Cause.** A requested collection skips the marks in an unreachable log bucket, so that they cannot block the others, and did not report them.
+- **Fix.** It still deletes everything else first, and then answers with a retryable error that names a remaining key.
+- **Cost.** As for a chunk bucket, the command repeats the request until the bucket returns or is retired, and `--all` starts no further container meanwhile.
+- **Test.** `CollectionTest.requestedCollectionFailsWhileALogBucketKeepsDeletedBytes`.
