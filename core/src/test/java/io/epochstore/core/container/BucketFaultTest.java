@@ -10,6 +10,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.simulation.SimulatedBuckets;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -60,6 +61,32 @@ class BucketFaultTest {
             assertThat(cluster.getObjects().keySet()).doesNotContainAnyElementsOf(stalledUploads);
             assertThat(cluster.runFsck().problems()).isEmpty();
             assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("x".repeat(appendCount));
+        });
+    }
+
+    @Test
+    void containerServesAfterTheAdditionOfALogBucketThatNoNodeCanUse() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            Container first = cluster.openContainer("first");
+            Writer writer = cluster.createSegment(first, "a");
+            first.close();
+            buckets.addLogBuckets(1);
+            buckets.loseBucket(1);
+            cluster.injectFault(request -> request.key().endsWith(".b1"), TRANSIENT_FAILURE);
+
+            Container next = cluster.createContainer("next", TestCluster.CONTAINER_ID);
+            cluster.sleepMillis(5000);
+            var _ = next.open(TakeoverHint.NONE);
+            CompletableFuture<Long> append = cluster.startAppend(next, writer.newAppend(1, "x"));
+            cluster.sleepMillis(30_000);
+
+            KnownBug.expectFailure(
+                    "bug-unusable-new-log-bucket", () -> assertThat(append).isCompletedWithValue(0L));
+            buckets.restoreBucket();
+            cluster.clearFaults();
+            cluster.sleepMillis(30_000);
+            assertThat(cluster.append(next, writer.newAppend(1, "x"))).isZero();
         });
     }
 
