@@ -136,7 +136,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Controller tests were deleted | No bug | A model's review found that their rules were removed, and that the replacement is tested |
 | Four checks excuse one more case | No bug | Reviewed when they changed; a model's review accepted three of them again |
 | Tests that check less than before | Partly open | `BackpressureTest`, `QueryLimiterTest`, `StalledReaderTest` and `RequestHedgingTest` assert the dropped properties again. Consumable content in the simulated store is checked less |
-| Simulations omit known failing faults | Partly open | Lost runs of slots and lost log seals are now injected. The others were not added |
+| Simulations omit known failing faults | Partly open | Lost runs of slots and lost log seals are now injected. A trial of 240 seeds added lasting 500s for one object, and 403s for epoch, journal and log keys. Only `ContainerRecoversFromFaults` failed, first on a takeover that a 403 ended by design, or on a retryable error. Keeping them would need new excuses, so they and the others were not added |
 | Mutants were not all rerun | Open | Most were run on stored format 4, on several commits. Two no longer compiled, and are repaired |
 | Checks that did not run on the final code | Open | No run of the fleet, of 600 simulated nodes or on separate machines is recorded since |
 | Gaps in the verifier | Open | Not tried |
