@@ -11,4 +11,7 @@
   the store would grow with their number in spite of retention. The cluster's evidence does not help: it shows that the store is behind, which the operator accepts, but not when the backup began.
 - **Not built.** A permanent object at each epoch's first commit would expose the first case, but not the second. It needs a new kind of object, and recovers nothing.
 - **Mitigated.** In the second case, the audit [quarantines](bug-audit-deletes-earlier-epoch-copy.md) the chunks of the missing records, and `fsck` lists them.
-- **Test.** `RestoreTest.epochOfWhichNoChunkSurvivesIsNotDiscardedWithoutAReport`, an expected failure.
+- **Without a move.** An independent model tester of the operator's tools copied the format bucket after an append, and the log bucket after its checkpoint and collection. The append was
+  absent, and nothing was reported or quarantined. That backup has the same objects as a correct one from just before the append, so no restore can detect it. With the log buckets first,
+  each earlier append is in their copy, or in a checkpoint that the later copy of the journal has. The documents now give that order.
+- **Tests.** In `RestoreTest`, the expected failures `epochOfWhichNoChunkSurvivesIsNotDiscardedWithoutAReport` and `backupAroundACheckpointHasTheEarlierAppendsOrReportsALoss`, which passes with the log first.

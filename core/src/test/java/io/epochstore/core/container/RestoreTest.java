@@ -29,6 +29,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The format bucket is restored from a copy that is older than those of the added buckets. */
 class RestoreTest {
@@ -245,6 +246,42 @@ class RestoreTest {
                             () -> assertThat(report.segments().isEmpty()
                                             && report.problems().isEmpty())
                                     .isFalse());
+                });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupAroundACheckpointHasTheEarlierAppendsOrReportsALoss(boolean copiesLogFirst) {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    cluster.useBuckets(1, 1);
+                    Container owner = cluster.openContainer("original");
+                    TestCluster.Writer writer = cluster.createSegment(owner, "truck");
+                    cluster.append(owner, writer.newAppend(1, "restored;"));
+                    Map<String, byte[]> firstBucket = Maps.filterKeys(
+                            cluster.getObjects(), key -> LAYOUT.locate(key) == (copiesLogFirst ? 1 : 0));
+                    Map<String, byte[]> backup = Map.copyOf(firstBucket);
+                    cluster.await(owner.checkpointNow());
+                    cluster.await(owner.collectNow());
+                    owner.close();
+                    cluster.sleepMillis(1000);
+                    firstBucket.clear();
+                    firstBucket.putAll(backup);
+
+                    FsckReport report = cluster.runFsck();
+
+                    if (copiesLogFirst) {
+                        assertThat(cluster.readAll(cluster.openContainer("restored"), writer))
+                                .isEqualTo("restored;");
+                    } else {
+                        KnownBug.expectFailure(
+                                "bug-restore-discards-epoch-silently",
+                                () -> assertThat(report.segments().isEmpty()
+                                                && report.problems().isEmpty())
+                                        .isFalse());
+                    }
                 });
     }
 

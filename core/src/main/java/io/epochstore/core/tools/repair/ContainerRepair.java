@@ -143,7 +143,9 @@ final class ContainerRepair {
 
     /** A fenced node reopens its container at once, and would claim each epoch before a rebuild ends. */
     private void reserveContainer(RepairContext context) {
-        var takeover = new Takeover(context.getStore(), context.getEnvironment());
+        // A request to the third log bucket may end after the claim, and its result must not count as an absence in the
+        // rebuild.
+        var takeover = new Takeover(contexts.get().getStore(), context.getEnvironment());
         try {
             // A claim of an epoch that has slots but no record would pass for the origin of those slots.
             long listedEpoch = JournalSalvage.findLatestEpoch(context);
