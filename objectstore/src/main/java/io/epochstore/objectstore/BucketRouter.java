@@ -62,6 +62,11 @@ public final class BucketRouter implements ObjectStore {
         return getBucket(key).readAsync(key, range, scheduler);
     }
 
+    @Override
+    public CompletableFuture<?> syncObject(String key, Scheduler scheduler) {
+        return getBucket(key).syncObject(key, scheduler);
+    }
+
     /** Deletes from all buckets in parallel. A bucket that fails does so for its own keys only. */
     @Override
     public DeleteResult delete(List<String> keys) {

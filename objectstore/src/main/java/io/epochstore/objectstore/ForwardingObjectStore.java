@@ -1,5 +1,6 @@
 package io.epochstore.objectstore;
 
+import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,11 @@ public abstract class ForwardingObjectStore implements ObjectStore {
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
         return delegate.read(key, range);
+    }
+
+    @Override
+    public CompletableFuture<?> syncObject(String key, Scheduler scheduler) {
+        return delegate.syncObject(key, scheduler);
     }
 
     @Override

@@ -93,6 +93,11 @@ public interface ObjectStore {
         return false;
     }
 
+    /** Completes once {@code key}, which a GET has found, is as durable as after a create. Does not block. */
+    default CompletableFuture<?> syncObject(String key, Scheduler scheduler) {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** Returns the bucket and prefix of a single bucket, without its endpoint. */
     default String getName() {
         return "unnamed";

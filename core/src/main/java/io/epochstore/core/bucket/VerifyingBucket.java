@@ -101,6 +101,15 @@ final class VerifyingBucket implements ObjectStore {
     }
 
     @Override
+    public CompletableFuture<?> syncObject(String key, Scheduler scheduler) {
+        ObjectStore bucket = getVerifiedBucket();
+        return bucket != null
+                ? bucket.syncObject(key, scheduler)
+                : scheduler.forkAction(
+                        "sync", () -> scheduler.await(requireBucket().syncObject(key, scheduler)));
+    }
+
+    @Override
     public DeleteResult delete(List<String> keys) {
         return retired ? new DeleteResult(keys, List.of()) : requireBucket().delete(keys);
     }

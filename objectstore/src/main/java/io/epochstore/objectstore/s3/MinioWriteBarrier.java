@@ -48,17 +48,18 @@ final class MinioWriteBarrier extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
-        return delegate.createAsync(key, content, scheduler).thenCompose(result -> {
-            if (!needsBarrier(key)) {
-                return CompletableFuture.completedFuture(result);
-            }
-            String barrierKey = probes.generateKey();
-            return delegate.createAsync(barrierKey, Unpooled.wrappedBuffer(new byte[1]), scheduler)
-                    .thenApply(_ -> {
-                        scheduleDeletion(barrierKey);
-                        return result;
-                    });
-        });
+        return delegate.createAsync(key, content, scheduler)
+                .thenCompose(result -> syncObject(key, scheduler).thenApply(_ -> result));
+    }
+
+    @Override
+    public CompletableFuture<?> syncObject(String key, Scheduler scheduler) {
+        if (!needsBarrier(key)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        String barrierKey = probes.generateKey();
+        return delegate.createAsync(barrierKey, Unpooled.wrappedBuffer(new byte[1]), scheduler)
+                .thenRun(() -> scheduleDeletion(barrierKey));
     }
 
     @Override

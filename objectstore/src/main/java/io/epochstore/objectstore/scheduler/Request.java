@@ -124,7 +124,7 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
                     .thenCompose(firstByte -> {
                         if (firstByte.isPresent()) {
                             firstByte.get().close();
-                            return completedFuture(CreateResult.ALREADY_EXISTS);
+                            return bucket.syncObject(key, scheduler).thenApply(_ -> CreateResult.ALREADY_EXISTS);
                         }
                         return isDone() || session.closed
                                 ? failedFuture(new CancellationException("the create of " + key + " has ended"))

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +35,7 @@ class MinioWriteBarrierTest {
     private final S3Stores stores;
     private volatile String serverName = "MinIO";
     private volatile boolean failsProbes;
+    private volatile boolean failsNextChunk;
 
     MinioWriteBarrierTest() throws IOException {
         server = HttpServer.create(
@@ -90,6 +92,16 @@ class MinioWriteBarrierTest {
         assertThat(storedKeys).containsExactly("chunk");
     }
 
+    @Test
+    void retryThatFindsItsKeyWithAGetMakesItDurable() {
+        failsNextChunk = true;
+
+        assertThat(stores.getRetryingStore().create("chunk", Unpooled.wrappedBuffer(new byte[1])))
+                .isEqualTo(CreateResult.ALREADY_EXISTS);
+
+        assertThat(durableKeys).contains("chunk");
+    }
+
     private CreateResult createObject(String key, boolean isAsync) {
         ByteBuf content = Unpooled.wrappedBuffer(new byte[1]);
         return isAsync
@@ -101,6 +113,12 @@ class MinioWriteBarrierTest {
         try (exchange) {
             String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
             String key = exchange.getRequestURI().getPath().replaceFirst("/data/?", "");
+            if (exchange.getRequestMethod().equals("GET")) {
+                exchange.getResponseHeaders().set("Content-Range", "bytes 0-0/1");
+                exchange.sendResponseHeaders(206, 1);
+                exchange.getResponseBody().write(0);
+                return;
+            }
             int statusCode = 200;
             if (exchange.getRequestMethod().equals("POST")) {
                 deleteRequest.complete(body);
@@ -111,6 +129,8 @@ class MinioWriteBarrierTest {
             } else {
                 durableKeys.addAll(storedKeys);
                 storedKeys.add(key);
+                statusCode = failsNextChunk ? 500 : 200;
+                failsNextChunk = false;
             }
             exchange.getResponseHeaders().set("Server", serverName);
             exchange.sendResponseHeaders(statusCode, -1);
