@@ -18,3 +18,6 @@ It does not cover a test cluster beside a *running* original, which is fixed. A 
 added bucket, where the original's nodes refuse it (`StoreIdentityTest.snapshotAtTheOriginalEndpointUsesTheAddedBucketOnlyAfterTheOriginalStops`). That costs each node one GET
 for each added bucket every 2 s. Nobody refuses if the original is stopped or lacks its ZooKeeper, if no shared bucket answers within 15 s, or if ZooKeeper's data was copied too.
 The last case has the expected failure `StoreIdentityTest.snapshotWithACopyOfZooKeeperDoesNotUseTheAddedBucketOfTheRunningOriginal`: both clusters have one ensemble id, so neither sends a request.
+
+One attempt let every founder of a cluster with added buckets choose a new ensemble id. That test then passed. But such a founder cannot be told from one after a crash of all nodes, so every such restart
+waited 5 s for a refusal, and 15 s with a bucket down. Calls in `verify buckets` then took over 33 s, above their bound of 30 s, so it was not kept. A shorter wait for a silent bucket was not tried.

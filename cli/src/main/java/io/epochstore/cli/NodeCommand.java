@@ -146,9 +146,9 @@ final class NodeCommand implements Callable<Integer> {
                 S3Stores stores = S3Stores.open(storeUris, environment, eventLoops, allocator, nodeId)) {
             ClusterRecord cluster = buckets.verifyBuckets(stores, environment);
             BucketSafetyMonitor safety = buckets.createMonitor(stores, cluster, environment);
-            safety.verifyAddedSettings();
+            Runnable settingsCheck = safety.startSettingsChecks();
             pretouched.join();
-            Node node = Node.start(config, cluster, stores.getBuckets(), safety, eventLoops, allocator);
+            Node node = Node.start(config, cluster, stores.getBuckets(), safety, settingsCheck, eventLoops, allocator);
             Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose, "drain"));
             System.out.println("ready " + node.getAddress());
             CompletableFuture<Void> monitoring = environment.scheduler().forkAction("bucket-safety", () -> {

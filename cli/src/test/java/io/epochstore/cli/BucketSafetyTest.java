@@ -90,7 +90,7 @@ class BucketSafetyTest {
         recordBucket("s3://data?unknown=parameter", /* unsafeAccepted= */ false);
         emulator.getControl().addFault(FaultRule.of(new FaultAction.Fail(403)).withKeyPattern("down/.*"));
 
-        assertThatCode(createMonitor(stores)::verifyAddedSettings).doesNotThrowAnyException();
+        assertThatCode(createMonitor(stores).startSettingsChecks()::run).doesNotThrowAnyException();
         assertThatCode(createMonitor(stores)::checkAllBuckets).doesNotThrowAnyException();
     }
 
@@ -108,7 +108,7 @@ class BucketSafetyTest {
     void nodeRefusesALifecycleRuleOfAnAddedBucketUnlessItWasAccepted() throws IOException {
         runWithExpiringBucket(uri -> {
             recordBucket(uri, /* unsafeAccepted= */ true);
-            assertThatCode(createMonitor(stores)::verifyAddedSettings).doesNotThrowAnyException();
+            assertThatCode(createMonitor(stores).startSettingsChecks()::run).doesNotThrowAnyException();
             assertThatCode(createMonitor(stores)::checkAllBuckets).doesNotThrowAnyException();
 
             recordBucket(uri, /* unsafeAccepted= */ false);

@@ -6,6 +6,7 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.assignment.CuratorSession;
@@ -82,6 +83,7 @@ public final class Node implements AutoCloseable {
      * Starts a node, which joins its cluster in the background. Blocks while the store has a temporary fault.
      *
      * @param buckets the format buckets in order; each makes a single attempt for a call, and outlives the node
+     * @param preJoinCheck runs after the warm-up, may block, and throws to refuse the start
      * @param eventLoops closed with the node; {@code buckets} should share them, so that a commit stays on one thread
      */
     public static Node start(
@@ -89,6 +91,7 @@ public final class Node implements AutoCloseable {
             ClusterRecord cluster,
             List<ObjectStore> buckets,
             BucketConnector bucketConnector,
+            Runnable preJoinCheck,
             EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
         var node = new Node(config, cluster, buckets, bucketConnector, eventLoops, allocator);
@@ -96,8 +99,13 @@ public final class Node implements AutoCloseable {
             node.server.startServices(node.assembly.getServices(), node.assembly.getFrameMethods());
             node.monitoring.startServing(node.httpListener);
             LOG.info("The status page is at {}", node.getStatusUrl());
+            Scheduler scheduler = node.environment.scheduler();
+            CompletableFuture<Void> prepared = scheduler.forkAction("pre-join-check", () -> {
+                scheduler.await(node.warmUp);
+                preJoinCheck.run();
+            });
             return StoreOutages.awaitResult(node.environment, () -> {
-                node.assembly.joinCluster(node.warmUp);
+                node.assembly.joinCluster(prepared);
                 return node;
             });
         } catch (RuntimeException failure) {

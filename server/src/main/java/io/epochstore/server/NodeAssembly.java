@@ -168,6 +168,7 @@ public final class NodeAssembly {
     /** Blocks until {@code warmUp} has completed, and then joins the cluster in the background. */
     public void joinCluster(CompletableFuture<?> warmUp) {
         storeMonitor.getBuckets().loadRecord();
+        storeMonitor.getBuckets().startRestoreTimeouts();
         RetentionPause storedPause = retentionPause.readStoredSetting();
         context.scheduler().await(warmUp);
         Futures.addListener(identity.getFailure(), host::close);

@@ -186,7 +186,9 @@ final class TestCluster implements AutoCloseable {
                 containerConfig);
         var eventLoops = new EventLoopPool("event-loop", eventLoopCount);
         eventLoopsByNode.put(nodeId, eventLoops);
-        nodes.put(nodeId, Node.start(config, clusterRecord, List.of(bucket), this::openBucket, eventLoops, allocator));
+        nodes.put(
+                nodeId,
+                Node.start(config, clusterRecord, List.of(bucket), this::openBucket, () -> {}, eventLoops, allocator));
     }
 
     /** Adds a log bucket, which the epochs of later nodes use. */

@@ -65,8 +65,11 @@ public final class BucketSafetyMonitor implements BucketConnector {
         this.latest = BucketRecord.createInitial(cluster.bucketNames().size());
     }
 
-    /** Throws if an added bucket has an unsafe server or setting. Only reads, since the store may be a copy. Blocks. */
-    public void verifyAddedSettings() {
+    /**
+     * Starts to check the server and settings of each added bucket, and returns an action that waits for that and throws if one is
+     * unsafe. Only reads, since the store may be a copy. Blocks, but for no added bucket.
+     */
+    public Runnable startSettingsChecks() {
         latest = StoreOutages.awaitResult(environment, records::readLatest);
         List<CompletableFuture<Void>> checks = listActiveBuckets().stream()
                 .filter(entry -> !entry.unsafeAccepted())
@@ -82,8 +85,14 @@ public final class BucketSafetyMonitor implements BucketConnector {
                             }
                         })))
                 .toList();
-        scheduler.awaitCompletion(CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new)), START_TIMEOUT);
-        checks.stream().filter(CompletableFuture::isDone).forEach(Futures::getCompleted);
+        CompletableFuture<Boolean> answeredOrTimedOut = scheduler.fork(
+                "await-checks",
+                () -> scheduler.awaitCompletion(
+                        CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new)), START_TIMEOUT));
+        return () -> {
+            scheduler.awaitCompletion(answeredOrTimedOut);
+            checks.stream().filter(CompletableFuture::isDone).forEach(Futures::getCompleted);
+        };
     }
 
     /** Blocks until a bucket is unsafe, and then throws. The node must have verified that the buckets are its own. */

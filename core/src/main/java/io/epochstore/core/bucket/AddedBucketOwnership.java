@@ -16,6 +16,7 @@ import io.epochstore.core.format.layout.OwnerRecord.Lineage;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ final class AddedBucketOwnership {
 
     /** The store id for the entries of format 3, which have none. It is constant while such an entry is valid. */
     private volatile @Nullable UUID originalStoreId;
+
+    /** By URI, the timeout of each unanswered request of {@link #startRestoreTimeouts}. */
+    private final Map<String, CompletableFuture<?>> earlyTimeouts = new ConcurrentHashMap<>();
 
     /** {@code firstBucket} is the first format bucket, and retries its requests. */
     AddedBucketOwnership(
@@ -150,13 +155,16 @@ final class AddedBucketOwnership {
     RestoreFindings findRestores(BucketRecord buckets) {
         Scheduler scheduler = firstBucket.environment().scheduler();
         Map<Integer, CompletableFuture<Boolean>> answers = new TreeMap<>();
+        List<CompletableFuture<?>> awaited = new ArrayList<>();
         for (int index : buckets.listInUse()) {
-            buckets.findAddedBucket(index)
-                    .ifPresent(entry -> answers.put(
-                            index, scheduler.fork("read-origin", () -> isRestored(entry, openBucket(entry)))));
+            buckets.findAddedBucket(index).ifPresent(entry -> {
+                CompletableFuture<Boolean> answer = startRestoreCheck(entry);
+                answers.put(index, answer);
+                awaited.add(CompletableFuture.anyOf(answer, earlyTimeouts.getOrDefault(entry.uri(), answer)));
+            });
         }
         scheduler.awaitCompletion(
-                CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new)), ANSWER_TIMEOUT);
+                CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new)), ANSWER_TIMEOUT);
         List<Integer> restored = new ArrayList<>();
         List<Integer> unreachable = new ArrayList<>();
         answers.forEach((index, answer) -> {
@@ -168,6 +176,29 @@ final class AddedBucketOwnership {
             }
         });
         return new RestoreFindings(restored, unreachable);
+    }
+
+    /** Reads from each added bucket. While that gets no answer, the timeout of {@link #findRestores} counts from now. */
+    void startRestoreTimeouts(BucketRecord buckets) {
+        Scheduler scheduler = firstBucket.environment().scheduler();
+        for (int index : buckets.listInUse()) {
+            buckets.findAddedBucket(index).ifPresent(entry -> {
+                var timeout = new CompletableFuture<Boolean>();
+                earlyTimeouts.put(entry.uri(), timeout);
+                CompletableFuture<Boolean> answer =
+                        scheduler.fork("probe-bucket", () -> openBucket(entry).exists(ClusterRecord.KEY));
+                Futures.addListener(answer, () -> earlyTimeouts.remove(entry.uri(), timeout));
+                scheduler.start("await-bucket", () -> {
+                    if (!scheduler.awaitCompletion(answer, ANSWER_TIMEOUT)) {
+                        timeout.complete(true);
+                    }
+                });
+            });
+        }
+    }
+
+    private CompletableFuture<Boolean> startRestoreCheck(AddedBucket entry) {
+        return firstBucket.environment().scheduler().fork("read-origin", () -> isRestored(entry, openBucket(entry)));
     }
 
     /** Records the new creation times of the bucket of {@code entry}, if it {@linkplain #isRestored is restored}. */

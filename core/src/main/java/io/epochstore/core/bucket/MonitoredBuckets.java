@@ -135,6 +135,11 @@ public final class MonitoredBuckets implements BucketDirectory {
                         .orElse(true);
     }
 
+    /** Starts the timeout of {@link #findRestores} for the buckets that give no answer, so that it overlaps other work. */
+    public void startRestoreTimeouts() {
+        ownership.startRestoreTimeouts(record);
+    }
+
     /** Compares each added bucket with its owner record. Blocks. */
     public RestoreFindings findRestores() {
         return ownership.findRestores(record);

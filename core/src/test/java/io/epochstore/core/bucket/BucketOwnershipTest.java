@@ -16,11 +16,13 @@ import io.epochstore.core.format.layout.OwnerRecords;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Parallel;
+import io.epochstore.simulator.StoreFault;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -443,6 +445,26 @@ class BucketOwnershipTest {
 
             node.acceptRestoredBucket(1);
             assertThat(node.findRestores()).isEqualTo(new RestoreFindings(List.of(), List.of()));
+        });
+    }
+
+    @Test
+    void timeoutOfASilentBucketOverlapsTheWarmUp() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.CHUNK, List.of("extra", "other"), List.of());
+            MonitoredBuckets node = fixture.startNode();
+            var release = new CompletableFuture<Void>();
+            fixture.getStore("extra").setFaultInjector(_ -> new StoreFault.Hold(release));
+            node.startRestoreTimeouts();
+            fixture.scheduler.sleep(Duration.ofSeconds(4));
+
+            CompletableFuture<RestoreFindings> findings = fixture.scheduler.fork("find", node::findRestores);
+            fixture.scheduler.sleep(Duration.ofSeconds(2));
+            assertThat(findings).isCompletedWithValue(new RestoreFindings(List.of(), List.of(1)));
+
+            release.complete(null);
+            fixture.scheduler.sleep(Duration.ofSeconds(1));
+            assertThat(node.findRestores().unreachable()).isEmpty();
         });
     }
 
