@@ -42,6 +42,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Starting node exits on temporary store errors | [Fixed](bug-starting-node-exits.md) | |
 | Heap with all budgets full | Not reproduced | A real node with the default memory, whose checkpoints failed, was sent three logs of 1.5 million appends to inherit, 224,000 subscriptions, 600 idle connections, 102,400 writers, and both tiny and 16 MiB appends. In that one run it charged 842 MB to appends, 94 to takeovers, 69 to calls and 32 to anonymous clients at once, and recovered. Table merges did not fill their share, and a log of 3.8 million appends could not be moved to it within 90 s. Its shares still do not cover the largest overdraft. [One table merge](bug-many-names-exhaust-heap.md) that exhausted it is fixed |
 | Takeovers wait for memory without a bound | [Partly open](bug-takeover-waits-for-memory.md) | Fixed for logs that fit a reserve, also behind a takeover whose PUTs fail. Reproduced in a test for larger ones |
+| Failing checkpoints hold the recovery budget | [Partly open](bug-stalled-checkpoints-hold-recovery-memory.md) | Fixed for the inherited log of one container. Reproduced in a test for two |
 | Failing GETs of one container stop the compaction of others | [Fixed](bug-failing-gets-hold-compaction-memory.md) | Its batches release their memory, and none starts until its prefix answers |
 | The takeover reserve opened one container every 3 s | [Fixed](bug-admissions-postpone-reserve.md) | |
 | Surviving 0.1.0 process blocks containers | [Fixed](bug-old-node-blocks-containers.md) | |

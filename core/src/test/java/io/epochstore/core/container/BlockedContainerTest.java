@@ -21,6 +21,7 @@ import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.UnreadableRangeException;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.state.epoch.DamageRegistry;
+import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.ObjectStore;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -225,6 +227,55 @@ class BlockedContainerTest {
             assertThat(takeovers).allSatisfy(takeover -> assertThat(takeover).isCompleted());
             cluster.clearFaults();
         });
+    }
+
+    @Test
+    void stalledCheckpointsOfOneInheritedLogLeaveRecoveryMemory() {
+        assertThat(canCheckpointBesideStalledInheritedLogs(/* stalledCount= */ 1))
+                .isTrue();
+    }
+
+    @Test
+    void stalledCheckpointsOfSeveralInheritedLogsLeaveRecoveryMemory() {
+        boolean checkpointed = canCheckpointBesideStalledInheritedLogs(/* stalledCount= */ 2);
+
+        KnownBug.expectFailure(
+                "bug-stalled-checkpoints-hold-recovery-memory",
+                () -> assertThat(checkpointed).isTrue());
+    }
+
+    /** Each log needs four checkpoints, of which the recovery budget holds two, as with 240 MB by default. */
+    private static boolean canCheckpointBesideStalledInheritedLogs(int stalledCount) {
+        ContainerConfig config = ContainerConfig.DEFAULT
+                .withMemory(new MemorySettings(
+                        1 << 30, 1 << 28, /* recoveryBytes= */ 250_000, 1 << 24, 1 << 24, 1 << 20, 1 << 20, 1 << 24))
+                .withCheckpoint(
+                        new CheckpointSettings(/* logBytes= */ 120_000, 192, Duration.ofSeconds(15), 36_000_000, 8));
+        var checkpointed = new AtomicBoolean();
+        runScenario(config, 1, cluster -> {
+            cluster.injectFault(
+                    request -> request.key().contains("/pack/")
+                            && !request.key().startsWith(ChunkKey.formatEpochPrefix(stalledCount, 2)),
+                    TestCluster.TRANSIENT_FAILURE);
+            List<CompletableFuture<Void>> checkpoints = new ArrayList<>();
+            for (int containerId = 0; containerId <= stalledCount; containerId++) {
+                Container owner = cluster.createContainer("a", containerId);
+                cluster.await(owner.open(TakeoverHint.NONE));
+                TestCluster.Writer writer = cluster.createSegment(owner, "truck");
+                LongStream.rangeClosed(1, 4)
+                        .forEach(sequence -> cluster.append(owner, writer.newAppend(sequence, "x".repeat(100_000))));
+                owner.close();
+                Container successor = cluster.createContainer("b", containerId);
+                cluster.await(successor.open(TakeoverHint.NONE));
+                checkpoints.add(successor.checkpointNow());
+                cluster.sleepMillis(30_000);
+            }
+
+            checkpointed.set(checkpoints.getLast().isDone());
+            cluster.clearFaults();
+            checkpoints.forEach(cluster::await);
+        });
+        return checkpointed.get();
     }
 
     /** Opens containers 10 to 19 on node b. */

@@ -21,18 +21,22 @@ final class CheckpointUploader {
     private final MemoryBudget recoveryBudget;
     private final CheckpointPlanner planner;
 
+    /** Limits this epoch's inherited chunks, so that its failing uploads leave memory for those of other containers. */
+    private final MemoryBudget inheritedShare;
+
     /** Creates an uploader that charges its own buffers to {@code recoveryBudget}, which appends cannot exhaust. */
     CheckpointUploader(
             EpochContext context, VersionSet versions, MemoryBudget recoveryBudget, DirectChunkPolicy directChunks) {
         this.context = context;
         this.versions = versions;
         this.recoveryBudget = recoveryBudget;
+        this.inheritedShare = MemoryBudget.createStandalone(Math.ceilDiv(recoveryBudget.getCapacityBytes(), 2));
         this.planner = new CheckpointPlanner(context, versions, directChunks, new HashSet<>());
     }
 
     /** Records intents, uploads the chunks and returns their rows. Blocks. */
     UploadedCheckpoint uploadCheckpoint(List<LiveChunk> log) {
-        try (var contents = new LogContents(context, recoveryBudget)) {
+        try (var contents = new LogContents(context, recoveryBudget, inheritedShare)) {
             contents.loadChunks(log);
             List<PlannedChunk> plan = planner.planChunks(Lists.transform(log, LiveChunk::getHeader), contents);
             versions.commitIntents(Lists.transform(plan, PlannedChunk::key));

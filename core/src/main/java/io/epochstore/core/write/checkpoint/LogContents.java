@@ -40,14 +40,17 @@ final class LogContents implements AutoCloseable {
 
     private final EpochContext context;
     private final MemoryBudget recoveryBudget;
+    private final MemoryBudget inheritedShare;
     private final Map<LogKey, LogChunk> chunks = new ConcurrentHashMap<>();
     private final Map<LogKey, SalvagedSections> salvagedSections = new ConcurrentHashMap<>();
     private final List<ByteBuf> copyBuffers = new ArrayList<>();
     private long chargedBytes;
+    private long inheritedBytes;
 
-    LogContents(EpochContext context, MemoryBudget recoveryBudget) {
+    LogContents(EpochContext context, MemoryBudget recoveryBudget, MemoryBudget inheritedShare) {
         this.context = context;
         this.recoveryBudget = recoveryBudget;
+        this.inheritedShare = inheritedShare;
     }
 
     /** Returns what the checkpoint of the inherited {@code chunk} takes from the recovery budget. */
@@ -65,6 +68,8 @@ final class LogContents implements AutoCloseable {
         }
         long chargeBytes =
                 inherited.stream().mapToLong(LogContents::computeRecoveryCharge).sum();
+        inheritedShare.acquireBlocking(chargeBytes, context.getScheduler());
+        inheritedBytes = chargeBytes;
         recoveryBudget.acquireBlocking(chargeBytes, context.getScheduler());
         chargedBytes = chargeBytes;
 
@@ -180,6 +185,7 @@ final class LogContents implements AutoCloseable {
         chunks.values().forEach(LogChunk::close);
         copyBuffers.forEach(ByteBuf::release);
         recoveryBudget.release(chargedBytes);
+        inheritedShare.release(inheritedBytes);
     }
 
     private void addChunk(LogChunk chunk) {
