@@ -5,10 +5,11 @@
   Step 1 of [the procedure for that loss](../docs/buckets.md#loss-of-the-only-log-bucket) can cause this 403.
 - **Cause:** a rejected log PUT terminated the container at once, which released the live log in its memory. A PUT without an answer could have the same effect:
   the controller may move a stalled container after 6 s, and a periodic checkpoint takes up to 15 s to start.
-- **Fix:** after a rejected log PUT, the owner checkpoints its committed log, and only then terminates. Meanwhile it behaves as if the PUT were unanswered, so no rule of the log changes.
-  It does not wait for a checkpoint that a damaged table blocks, or that a handoff has stopped. It also checkpoints as soon as a majority of its log buckets is unreachable, which takes about 2 s.
+- **Fix:** after a rejected log PUT, the owner checkpoints its committed log, and repeats the PUT meanwhile. A rejection terminates it only once the live log is empty, or a handoff has
+  stopped its checkpoints. It also checkpoints as soon as a majority of its log buckets is unreachable, which takes about 2 s.
+- **Failed attempt:** the first version closed the log at the rejection. An independent model tester found that one 403 then stopped all appends for as long as the checkpoint's PUTs failed.
 - **Rejected:** repeating the PUT without limit, since a 403 may be particular to one node.
 - **Cost:** the takeover after a rejected log PUT starts one checkpoint later. An outage of the log buckets causes one checkpoint in each container.
 - **Limit:** an owner that crashes or hands off before that checkpoint still loses the only copy. `repair` then reports and seals its segments.
-- **Tests:** in `LogCopyDamageTest`: `ownerKeepsItsLogIfItsLostLogBucketRejectsAPut`, `ownerCheckpointsBeforeALostLogBucketCausesItsFailover` and
-  `rejectedLogPutEndsAHandoffThatHasStoppedTheCheckpoints`.
+- **Tests:** in `LogCopyDamageTest`: `ownerKeepsItsLogIfItsLostLogBucketRejectsAPut`, `ownerCheckpointsBeforeALostLogBucketCausesItsFailover`,
+  `rejectedLogPutIsRepeatedWhileItsCheckpointIsStalled` and `rejectedLogPutEndsAHandoffThatHasStoppedTheCheckpoints`.

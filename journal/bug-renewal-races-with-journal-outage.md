@@ -9,3 +9,4 @@
 - **Rejected.** Stopping the journal together with the requests: a log slot in flight may need a record to commit.
 - **Cost.** Requests still wait for up to about 2 s, until the bucket is unreachable. The renewal of a full journal is not abandoned, since that epoch has few slots left.
 - **Test.** `BlockedContainerTest.ownerServesIfItsJournalBucketFailsAfterItsRenewalHasStoppedTheEpoch`.
+  It catches the mutant `resume-after-refused-chunk`. `model/handoff.pml` permits the resumption, and `UNSAFE_RESUME_AFTER_TIMEOUT` shows that it must precede the grant.

@@ -107,6 +107,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A chunk bucket that has lost only its identity must be restored or given up whole | [Fixed](bug-chunk-bucket-without-identity.md) | `repair` copies its intact chunks after the retirement |
 | An added bucket's endpoint could not change | [Open](bug-added-bucket-endpoint-change.md) | A fix lost data, and was undone |
 | A renewal away from a failing bucket could block all requests | [Fixed](bug-renewal-races-with-journal-outage.md) | |
+| Retention kept owners in a lost log bucket | [Fixed](bug-retention-writes-to-lost-log-bucket.md) | A truncation in the first seconds of the outage still causes a repair |
 | A corrupt log chunk on MinIO is taken for an outage | [Fixed](bug-unreadable-object-taken-for-outage.md) | |
 | An owner that left a lost log bucket discarded the last copy of its log | [Fixed](bug-renewal-discards-lost-log.md) | |
 | A 403 from the only log bucket discards the owner's copy of the log | [Fixed](bug-rejected-log-put-discards-log.md) | So is a failover during that bucket's outage |

@@ -1,4 +1,5 @@
-/* The old owner stops for good, and creates the next epoch's record without seals. The log has one bucket or three.
+/* The old owner stops, and creates the next epoch's record without seals. The log has one bucket or three.
+ * It may resume, but only before it has issued that create (ContainerLifecycle.abandonRenewal).
  * An ordinary contender and the target's own ordinary takeover run concurrently. Any process may pause or stop at any
  * step, any response may be lost, an issued PUT may land at any time or never, and the RPC may be delivered repeatedly.
  * Each MUTANT_* and UNSAFE_* flag removes one rule of docs/takeover.md and must violate an assertion.
@@ -76,6 +77,7 @@ end:
   :: d_step { issued_start > 0 && journal[0] == issued_start -> log_start = issued_start }
 
   :: stopping = 1
+  :: d_step { stopping && !claim_issued -> stopping = 0 }
   :: d_step { stopping && !claim_issued && LOG_COMPLETE && (!STOPS_JOURNAL || JOURNAL_COMPLETE) ->
        claim_issued = 1; claim_start = log_start; claim_end = issued;
 #ifdef MUTANT_GRANT_BEFORE_LAST_COMMIT

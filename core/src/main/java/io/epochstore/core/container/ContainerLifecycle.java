@@ -490,7 +490,7 @@ final class ContainerLifecycle {
         placementCheck = executor.schedule(interval, () -> {
             schedulePlacementCheck(current);
             current.updateJournalReachability(node.buckets());
-            current.checkpointIfLogUnreachable(node.buckets());
+            current.checkpointIfLogUnreachable();
             if (current.getPlacement().isOutdated(node.buckets())) {
                 renewEpoch(current);
             } else if (phase == Phase.RENEWING

@@ -69,7 +69,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final SuspectIntervalRecorder suspectIntervals;
     private final BackgroundWork background;
     private final CompletableFuture<Void> journalFull = new CompletableFuture<>();
-    private CompletableFuture<Void> checkpointsStopped = new CompletableFuture<>();
+    private boolean areCheckpointsStopped;
     private volatile boolean isJournalUnreachable;
 
     EpochOwner(
@@ -118,7 +118,9 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 context, config.checkpoint(), state, versions, publisher, node.recoveryBudget(), node.directChunks());
         var host = new EpochMaintenanceHost(context, versions, publisher, checkpointer, instance.submitCommand());
         suspectIntervals = new SuspectIntervalRecorder(context, host, commitClock);
-        background = new BackgroundWork(node, context, host, instance.retentionPaused());
+        // A truncation in flight would keep this epoch from leaving a lost log bucket.
+        background = new BackgroundWork(
+                node, context, host, () -> instance.retentionPaused().getAsBoolean() || isOnlyLogUnreachable());
     }
 
     /** Starts background work. */
@@ -251,15 +253,9 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
 
     /** A bucket that refuses a PUT may have lost its objects, so the committed log leaves memory only by a checkpoint. */
     @Override
-    public void onLogFailed(Throwable cause) {
-        if (cause instanceof ObjectStoreException) {
-            CompletableFuture<Void> checkpointed = checkpointNow().acceptEither(checkpointsStopped, _ -> {});
-            Futures.addListener(
-                    context.getScheduler().forkAction("await-last-checkpoint", () -> awaitUnlessBlocked(checkpointed)),
-                    () -> context.failureHandler().accept(cause));
-        } else {
-            context.failureHandler().accept(cause);
-        }
+    public boolean prepareForLogFailure() {
+        checkpointer.requestCheckpoint();
+        return areCheckpointsStopped || state.getSnapshot().log().isEmpty();
     }
 
     @Override
@@ -291,7 +287,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     List<Command<?>> stopAccepting() {
         checkpointer.close();
         publisher.close();
-        checkpointsStopped.complete(null);
+        areCheckpointsStopped = true;
         return commands.takeUnapplied();
     }
 
@@ -325,7 +321,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
      * #refuseOpenChunk}, since the cached rows contain the refused operations.
      */
     void resumeServing() {
-        checkpointsStopped = new CompletableFuture<>();
+        areCheckpointsStopped = false;
         context.journal().resumeWriting();
         log.getEpochLog().resumeWriting();
         publisher.resumePublishing();
@@ -351,12 +347,22 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     }
 
     /** Unreachable buckets may be lost, and the stalled commits can end this epoch before its next periodic checkpoint. */
-    void checkpointIfLogUnreachable(BucketDirectory buckets) {
-        EpochPlacement placement = getPlacement();
-        if (buckets.isReachable(placement.journalBucket())
-                && EpochPlacement.isMajorityLost(placement.logBuckets(), bucket -> !buckets.isReachable(bucket))) {
+    void checkpointIfLogUnreachable() {
+        if (isOnlyLogUnreachable()) {
             checkpointer.requestCheckpoint();
         }
+    }
+
+    /** Thread-safe. */
+    private boolean isOnlyLogUnreachable() {
+        BucketDirectory buckets = context.store().buckets();
+        EpochPlacement placement = getPlacement();
+        return buckets.isReachable(placement.journalBucket())
+                && !placement.isJournalRetired(buckets)
+                && EpochPlacement.isMajorityLost(
+                        placement.logBuckets(),
+                        bucket -> !buckets.isReachable(bucket)
+                                || buckets.getRecord().isRetired(bucket));
     }
 
     EpochPlacement getPlacement() {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -405,6 +407,47 @@ class LogCopyDamageTest {
             cluster.repairContainer(buckets);
 
             assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void rejectedLogPutIsRepeatedWhileItsCheckpointIsStalled() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 1);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.append(owner, writer.newAppend(1, "one"));
+            var isRejected = new AtomicBoolean();
+            cluster.store.setFaultInjector(request -> {
+                if (request.key().contains("/log/") && !isRejected.getAndSet(true)) {
+                    return REJECTION;
+                }
+                return request.key().contains("/pack/") ? TRANSIENT_FAILURE : new StoreFault.None();
+            });
+
+            assertThat(cluster.append(owner, writer.newAppend(2, "two"))).isEqualTo(3);
+            assertThat(isRejected).isTrue();
+        });
+    }
+
+    @Test
+    void retentionDoesNotKeepAnOwnerInALostLogBucket() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 1);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, new RetentionPolicy(30_000, 0));
+            cluster.append(owner, writer.newAppend(1, "one"));
+            buckets.loseBucket(1);
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+            cluster.injectFault(request -> request.key().endsWith(".b1"), TRANSIENT_FAILURE);
+            cluster.sleepMillis(120_000);
+            assertThat(owner.getStatus().commitPending()).isFalse();
+
+            buckets.replaceLostBucket();
+            cluster.sleepMillis(60_000);
+
+            assertThat(cluster.getStartOffset(owner, writer)).isEqualTo(3);
+            assertThat(cluster.append(owner, writer.newAppend(2, "two"))).isEqualTo(3);
         });
     }
 

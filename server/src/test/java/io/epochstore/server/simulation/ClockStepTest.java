@@ -26,6 +26,8 @@ final class ClockStepTest {
                 run.getScheduler().sleep(Duration.ofSeconds(15));
             } while (hosts.size() <= cluster.getRecord().containerCount());
             String idleHost = hosts.getLast();
+            // The history that it received at its join protects only the first MAX_AGE.
+            run.getScheduler().sleep(MAX_AGE);
             long segmentId = run.getWorkload().getFirstSegmentId();
             int containerId = Routing.getContainerOfSegment(segmentId);
             appendExpiringBytes(run, segmentId, MAX_AGE);

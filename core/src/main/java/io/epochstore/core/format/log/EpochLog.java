@@ -9,6 +9,7 @@ import io.epochstore.core.format.layout.Fences;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SlotWriter;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
@@ -55,6 +56,11 @@ public final class EpochLog implements AutoCloseable {
 
         /** Returns the next committed chunk to the source, which must close it. */
         void onCommitted(LogChunk chunk);
+
+        /** Reports that a majority of the buckets have rejected a PUT. Returns whether the log fails now, or else repeats the PUT. */
+        default boolean prepareForFailure() {
+            return true;
+        }
 
         /**
          * Reports, at most once, that the log has closed itself. The outcome of every unreported chunk is unknown.
@@ -265,7 +271,9 @@ public final class EpochLog implements AutoCloseable {
         if (!isPending(copy)) {
             return;
         }
-        if (cause instanceof FencedException || pending.refusingBuckets.size() >= majority) {
+        if (cause instanceof FencedException
+                || (pending.refusingBuckets.size() >= majority
+                        && (!(cause instanceof ObjectStoreException) || source.prepareForFailure()))) {
             failLog(cause);
         } else {
             executor.schedule(REFUSED_COPY_RETRY_DELAY, () -> {

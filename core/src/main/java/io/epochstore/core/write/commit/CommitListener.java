@@ -12,8 +12,8 @@ public interface CommitListener {
     /** Reports a chunk that is committed and part of the latest snapshot, {@code latencyNanos} after its write. */
     void onCommitted(LiveChunk chunk, long latencyNanos);
 
-    /** See {@link EpochLog.Source#onFailed}. The listener must stop the epoch. */
-    void onLogFailed(Throwable cause);
+    /** See {@link EpochLog.Source#prepareForFailure}. */
+    boolean prepareForLogFailure();
 
     /** Reports that writes are blocked until a checkpoint shortens the live log. */
     void onLiveLogFull();

@@ -284,7 +284,12 @@ public final class GroupCommit implements EpochLog.Source {
 
     @Override
     public void onFailed(Throwable cause) {
-        listener.onLogFailed(cause);
+        context.failureHandler().accept(cause);
+    }
+
+    @Override
+    public boolean prepareForFailure() {
+        return listener.prepareForLogFailure();
     }
 
     /** Writes the open chunk if a slot is available, and returns a future that completes when all written chunks have committed. */
