@@ -3,7 +3,10 @@
 - **Found by** an independent model tester of the core, who failed the pack uploads of one node.
 - **Symptom.** Once its append budget was full, large appends stopped until the fault ended. The node looked idle, and received a further container.
 - **Cause.** Only an operation that had reached the log counted as waiting.
-- **Fix.** A checkpoint that has freed nothing for 5 s counts as a wait while under a quarter of the budget is free, so the container gets its trial move.
+- **Fix.** A checkpoint that has freed nothing for 5 s is overdue while under a quarter of the budget is free. After 6 s of that, its container moves to a node without an overdue checkpoint.
 - **First attempt.** Reporting a pending commit failed on real processes: small appends still fitted, and each of their commits ended the wait.
-- **Cost.** If only one node is loaded, a store that delays every checkpoint for 11 s now causes a trial move, and can exclude that node.
-- **Tests.** `BackpressureTest.containerReportsAWaitWhileItsFailingCheckpointHoldsTheBudget`, and `ProgressMeterTest.commitDoesNotEndTheWaitForAnOverdueCheckpoint`.
+- **Second attempt.** It counted as an ordinary stall. An independent model tester then failed the uploads of all nodes: two of three were excluded, and none was ready.
+  The next owner's appends had proved nothing, since its budget was empty. So the wait has its own field in the heartbeat, and excludes nobody.
+- **Cost.** A faulty node keeps its other containers until they are overdue too. While no node can checkpoint, a busy container moves whenever it has filled a budget.
+- **Tests.** `BackpressureTest.containerReportsAWaitWhileItsFailingCheckpointHoldsTheBudget`, `ProgressMeterTest.commitDoesNotEndTheWaitForAnOverdueCheckpoint`,
+  and the two tests of overdue checkpoints in `ProgressPolicyTest`.

@@ -7,6 +7,7 @@ import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.HostedContainer;
+import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.time.Duration;
 import java.util.Comparator;
@@ -57,6 +58,7 @@ final class ProgressPolicy {
             startTrialsOfFailedHandoffs(next, member, cluster);
             failOverStalledContainers(next, member, members, cluster);
             handOffStoppedContainer(next, member, members, cluster);
+            handOffOverdueCheckpoints(next, member, members, cluster);
         }
         trialsByContainer.values().forEach(trial -> members.addSuspect(trial.suspect()));
     }
@@ -164,20 +166,44 @@ final class ProgressPolicy {
                 .filter(containerId ->
                         memberStopped || arrivals.apply(containerId).hasStoppedAtMove())
                 .findFirst()
-                .ifPresent(containerId -> selectTarget(containerId, members.getAlternatives(member), cluster)
-                        .ifPresent(target -> {
-                            next.getContainersBuilder(containerId)
-                                    .setTarget(target)
-                                    .setPinned(false);
-                            trialsByContainer.put(
-                                    containerId,
-                                    new Trial(
-                                            member,
-                                            Exclusion.UNUSABLE,
-                                            true,
-                                            heartbeat.getReceivesCalls(),
-                                            new Timer()));
-                        }));
+                .ifPresent(containerId -> startHandoffTrial(
+                        next,
+                        containerId,
+                        members,
+                        cluster,
+                        new Trial(member, Exclusion.UNUSABLE, true, heartbeat.getReceivesCalls(), new Timer())));
+    }
+
+    /** The next owner has free memory, so its appends do not show that it can checkpoint, and exclude nobody. */
+    private void handOffOverdueCheckpoints(
+            Assignment.Builder next, long member, LiveMembers members, Observation cluster) {
+        for (HostedContainer report : cluster.getReports(member)) {
+            int containerId = report.getContainerId();
+            if (report.getCheckpointWaitMillis() >= PeerHealth.STALL_TIMEOUT.toMillis()
+                    && !trialsByContainer.containsKey(containerId)
+                    && ContainerEntries.isSettledOn(next.getContainers(containerId), member)
+                    && !cluster.getHealth(member).hasStoreHealth(StoreHealth.UNREACHABLE)) {
+                startHandoffTrial(
+                        next,
+                        containerId,
+                        members,
+                        cluster,
+                        new Trial(member, Exclusion.STALLED, true, true, new Timer()));
+            }
+        }
+    }
+
+    /** Does nothing if every other member has an overdue checkpoint, and so no memory for the container. */
+    private void startHandoffTrial(
+            Assignment.Builder next, int containerId, LiveMembers members, Observation cluster, Trial trial) {
+        List<Long> candidates = members.getAlternatives(trial.suspect()).stream()
+                .filter(member ->
+                        cluster.getReports(member).stream().allMatch(report -> report.getCheckpointWaitMillis() == 0))
+                .toList();
+        selectTarget(containerId, candidates, cluster).ifPresent(target -> {
+            next.getContainersBuilder(containerId).setTarget(target).setPinned(false);
+            trialsByContainer.put(containerId, trial);
+        });
     }
 
     /** Prefers the members that clients are known to reach. */

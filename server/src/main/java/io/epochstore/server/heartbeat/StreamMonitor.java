@@ -165,6 +165,7 @@ final class StreamMonitor {
                     .clearLoadBytesPerSecond()
                     .clearAppendCount()
                     .clearWaitMillis()
+                    .clearCheckpointWaitMillis()
                     .getPositionBuilder()
                     .clearJournalOffset()
                     .clearLogOffset();

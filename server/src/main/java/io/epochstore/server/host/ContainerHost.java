@@ -265,6 +265,7 @@ public final class ContainerHost implements AutoCloseable {
                                 .setPosition(claim)))
                 .map(builder -> builder.setContainerId(containerId)
                         .setWaitMillis(waitMillis)
+                        .setCheckpointWaitMillis(progressMeters.get(containerId).getCheckpointWaitMillis())
                         .build());
     }
 

@@ -47,6 +47,10 @@ final class ProgressMeter {
     }
 
     long getWaitMillis() {
-        return Math.max(checkpointWaitMillis, waiting ? waitMillis : 0);
+        return waiting ? waitMillis : 0;
+    }
+
+    long getCheckpointWaitMillis() {
+        return checkpointWaitMillis;
     }
 }

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,33 @@ class ProgressPolicyTest extends ControllerFixture {
 
         assertThat(assignment.getContainers(0).getEpoch()).isEqualTo(2);
         assertThat(getExclusions()).isEmpty();
+    }
+
+    @Test
+    void containerWithAnOverdueCheckpointMovesAndExcludesNobody() {
+        long owner = assignment.getContainers(0).getOwner();
+        reportOverdueCheckpoints(owner, containerId -> containerId == 0);
+        runForSeconds(5);
+
+        assertThat(assignment.getContainers(0).getOwner()).isNotEqualTo(owner);
+        assertThat(countContainers(owner)).isEqualTo(3);
+        assertThat(getExclusions()).isEmpty();
+    }
+
+    @Test
+    void overdueCheckpointsOfAllMembersMoveNothing() {
+        assignment.getContainersList().forEach(entry -> reportOverdueCheckpoints(entry.getOwner(), _ -> true));
+        runForSeconds(60);
+
+        assertThat(countMoves()).isZero();
+    }
+
+    private void reportOverdueCheckpoints(long member, IntPredicate isOverdue) {
+        heartbeatEdits.put(
+                member,
+                heartbeat -> heartbeat.getContainersBuilderList().stream()
+                        .filter(report -> isOverdue.test(report.getContainerId()))
+                        .forEach(report -> report.setCheckpointWaitMillis(PeerHealth.STALL_TIMEOUT.toMillis())));
     }
 
     @Test

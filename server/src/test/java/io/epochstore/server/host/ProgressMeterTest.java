@@ -27,10 +27,11 @@ class ProgressMeterTest {
             meter.recordCheckpoint(true, INTERVAL);
             meter.recordServing(new TakeoverHint(1, 0, logOffset), false, INTERVAL);
         }
-        assertThat(meter.getWaitMillis()).isEqualTo(3_000);
+        assertThat(meter.getCheckpointWaitMillis()).isEqualTo(3_000);
+        assertThat(meter.getWaitMillis()).isZero();
 
         meter.recordCheckpoint(false, INTERVAL);
-        assertThat(meter.getWaitMillis()).isZero();
+        assertThat(meter.getCheckpointWaitMillis()).isZero();
     }
 
     @Test
