@@ -13,5 +13,7 @@
   | The reservation [claimed a discarded epoch that had slots](bug-restore-reuses-keys.md) | It does not |
 
 - **Cost.** If a table chunk is lost and no operation has followed a restore, bytes that were truncated or deleted between the backups can reappear. Their segment is reported as uncertain.
-- **Limit.** If an intact row shows that the pack is still live for other segments, its dead bytes stay dead, since a deletion leaves the same objects.
-- **Test.** `MixedBackupSimulationTest`.
+- **Limit.** If a surviving row shows that some bytes died while their pack was live for other segments, they stay dead, since a deletion leaves the same objects.
+- **Regression.** The first version ignored such a row if a lost one might have replaced it. An independent model tester of the fix showed that one lost table chunk then restored
+  long-deleted segments, even without a restore. A mark is now also ignored only after a restore, or if the latest epoch lacks both its record and its first slot.
+- **Tests.** `MixedBackupSimulationTest`, and `RestoredStoreRepairTest.lossOfTheNewestTableChunkRestoresNoDeletedSegmentOfALivePack`.

@@ -1,7 +1,9 @@
 package io.epochstore.core.tools.repair;
 
 import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.ExtentRow;
@@ -86,16 +88,25 @@ final class Disposal {
 
     /**
      * Returns whether bytes that count as dead may have been replaced by a compaction whose output and row are both lost. An older
-     * backup then has {@code key}, although it was collected.
+     * backup then has {@code key}, although it was collected. An extent that died before the rest of its pack stays dead, as after a deletion.
      */
     boolean mayReplaceLostCompaction(ChunkKey key, long segmentId, long startOffset) {
+        // If an older bucket lacks the latest epoch's record, no takeover has recorded the restore yet.
+        boolean mayBeRestored = context.isDamaged(new EpochKey(
+                        context.getContainerId(), journal.getState().epoch()))
+                && !journal.getSlots().isWritten(JournalState.FIRST_SLOT);
         boolean mayBeCollected = restorePoints.precedesRestore(key)
                 ? discardedChunks.isOfOnlyHistory(key)
-                : !isDead(key) || rows.hasOutdatedMark(key);
+                : !isDead(key) || (mayBeRestored && rows.getGarbage().containsKey(key));
         return mayBeCollected
                 && !discardedChunks.contains(key)
                 && tables.mayLackExtentAbove(segmentId, startOffset)
-                && !(key instanceof PackKey pack && rows.isKnownLive(pack));
+                && !(key instanceof PackKey pack
+                        && streamPages(pack)
+                                .anyMatch(page -> page.getLiveBytes() > 0
+                                        && page.liveExtents().stream()
+                                                .noneMatch(live -> live.segmentId() == segmentId
+                                                        && live.startOffset() == startOffset)));
     }
 
     boolean mayReplaceLostCompaction(ChunkExtent extent) {

@@ -37,8 +37,6 @@ final class SurvivingRows {
     private final Map<Long, String> namesById = new TreeMap<>();
     private final Map<PackKey, List<PackRow>> packPages = new LinkedHashMap<>();
     private final Map<ChunkKey, GarbageRow> garbage = new LinkedHashMap<>();
-    private final Set<ChunkKey> exactMarks = new HashSet<>();
-    private final Set<PackKey> knownLivePacks = new HashSet<>();
     private final List<QuarantineRow> quarantine = new ArrayList<>();
 
     /** The segments of which a chunk that may be live has a row. */
@@ -79,16 +77,6 @@ final class SurvivingRows {
         return garbage;
     }
 
-    /** Returns whether {@code key} has a mark that a lost row may have removed. */
-    boolean hasOutdatedMark(ChunkKey key) {
-        return garbage.containsKey(key) && !exactMarks.contains(key);
-    }
-
-    /** Returns whether a page of {@code key} that no lost row can have replaced has a live extent. */
-    boolean isKnownLive(PackKey key) {
-        return knownLivePacks.contains(key);
-    }
-
     List<QuarantineRow> getQuarantine() {
         return quarantine;
     }
@@ -110,7 +98,7 @@ final class SurvivingRows {
                 entry.streamPublished()
                         .filter(row -> !row.isTombstone())
                         .map(codec::decodeGarbage)
-                        .forEach(row -> addMark(row, entry));
+                        .forEach(row -> garbage.put(row.key(), row));
             case QUARANTINE ->
                 entry.streamValues().limit(1).map(codec::decodeQuarantine).forEach(quarantine::add);
             case PENDING_MARKS, EXTENTS, DAMAGED_EXTENTS -> {} // The rebuild of the extents replaces these.
@@ -161,25 +149,13 @@ final class SurvivingRows {
         });
     }
 
-    private void addMark(GarbageRow row, TableSalvage.Entry entry) {
-        garbage.put(row.key(), row);
-        if (entry.lossCause().isEmpty()) {
-            exactMarks.add(row.key());
-        }
-    }
-
     private void addPackPage(TableSalvage.Entry entry) {
         entry.streamPublished()
                 .map(codec::decodePack)
                 .min(Comparator.comparingLong(PackRow::getLiveBytes))
-                .ifPresent(page -> {
-                    packPages
-                            .computeIfAbsent(page.key(), _ -> new ArrayList<>())
-                            .add(page);
-                    if (page.getLiveBytes() > 0 && entry.lossCause().isEmpty()) {
-                        knownLivePacks.add(page.key());
-                    }
-                });
+                .ifPresent(page -> packPages
+                        .computeIfAbsent(page.key(), _ -> new ArrayList<>())
+                        .add(page));
     }
 
     /** A name's row restores the name of a segment whose row is lost, and can prove a deletion whose row is lost. */

@@ -11,6 +11,7 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.knownbug.KnownBug;
@@ -453,6 +454,50 @@ class RestoredStoreRepairTest {
         });
     }
 
+    /** A merge has dropped the tombstone, so only the row of the shared pack shows the deletion. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lossOfTheNewestTableChunkRestoresNoDeletedSegmentOfALivePack(boolean followsRestore) {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Container container = fixture.owner.container();
+            // No compaction may replace the pack.
+            cluster.store.setFaultInjector(request -> request.operation() == StoreRequest.Operation.CREATE
+                            && request.key().contains("/segment/")
+                    ? new StoreFault.Hold(new CompletableFuture<>())
+                    : new StoreFault.None());
+            fixture.appendText("aaa");
+            appendToLaterSegment(fixture);
+            long deletedId = cluster.await(container.getSegmentInfo("later")).segmentId();
+            cluster.await(container.deleteSegment(deletedId));
+            for (int index = 0; index < 6; index++) {
+                cluster.await(container.createSegment("empty" + index, RetentionPolicy.KEEP_ALL, 0));
+                cluster.await(container.checkpointNow());
+                cluster.await(container.collectNow());
+            }
+            TableChunkDescriptor newest;
+            do {
+                appendToNewSegment(
+                        fixture, "later" + cluster.recoverVersion().journal().offset());
+                cluster.await(container.checkpointNow());
+                cluster.sleepMillis(500);
+                newest = cluster.recoverVersion().journal().tables().getLast();
+            } while (newest.level() > 0 || Table.ofKey(newest.lastKey()).compareTo(Table.EXTENTS) < 0);
+            Map<String, byte[]> backup = Map.copyOf(cluster.getObjects());
+            assertThat(backup).containsKey("c3/E1/pack/O0");
+            if (followsRestore) {
+                restoreStore(fixture, backup, backup);
+                acceptRestore(fixture, 1);
+            }
+            fixture.owner.process().kill();
+            cluster.store.setFaultInjector(_ -> new StoreFault.None());
+            fixture.damageObject(newest.key().format(), InjectedDamage.Kind.DELETE);
+
+            assertThat(fixture.repairOnce().uncertainSegments())
+                    .extracting(RepairReport.UncertainSegment::segmentId)
+                    .doesNotContain(deletedId);
+        });
+    }
+
     /** The skipped epoch 3 continued an older backup than the one that is restored last. */
     @Test
     void chunkFromAnotherRestoreReplacesNoBytes() {
@@ -585,14 +630,18 @@ class RestoredStoreRepairTest {
 
     /** The extents of a later segment widen the lost key range beyond the end of the first. */
     private static void appendToLaterSegment(RepairTest.Fixture fixture) {
+        appendToNewSegment(fixture, "later");
+        fixture.cluster.await(fixture.owner.container().collectNow());
+    }
+
+    private static void appendToNewSegment(RepairTest.Fixture fixture, String name) {
         Container container = fixture.owner.container();
         long laterId = fixture.cluster
-                .await(container.createSegment("later", RetentionPolicy.KEEP_ALL, 0))
+                .await(container.createSegment(name, RetentionPolicy.KEEP_ALL, 0))
                 .segmentId();
         var writer = new ModelSegment.Writer(new WriterKey(laterId, new UUID(0, 2)));
         long generation = fixture.cluster.openWriter(container, writer.key).generation();
         fixture.cluster.await(RepairCluster.startAppend(container, writer.newAppend(generation, 1, "x")));
-        fixture.cluster.await(container.collectNow());
     }
 
     private static Map<String, byte[]> appendAndBackUp(RepairTest.Fixture fixture, String text) {
