@@ -19,8 +19,14 @@
 - **Partial fix.** From format 5, a checkpoint's chunk states the range of log positions that it covers, and a merge's first output covers all earlier ones (`CheckpointRange`).
   A gap between these ranges, or an end below a checkpoint that the journal or the log proves, shows a lost chunk. The repair then reports all segments. The checker is unchanged.
   With 2 to 5 corrupt records, its failures fell from 39 to 9 of 800 histories with a lost chunk. Without one, the same 4 of 400 have needless seals as before.
-- **Still open.** A chunk without the counters has no range: a later output of a merge, or an earlier chunk of a checkpoint that needs several. Each would have to name its siblings.
-- **Needless seals.** `losesOnlyWhatSeveralCorruptObjectsHeld` fails for seed 24 with three buckets and three log buckets, with and without this fix: four corrupt records make absent merge inputs count as lost.
+- **Second partial fix.** A live segment has both a name row and a segment row. If only one survives and no known loss explains that, the repair reports all segments.
+  This finds the lost output in the test. It changed none of the 7 failures in 600 seeded histories with a lost chunk and up to 7 corrupt records, which were not traced.
+- **Still open.** A chunk without the counters has no range: a later output of a merge, or an earlier chunk of a checkpoint that needs several. Its loss stays unnoticed if it held
+  only writers, or if a deeper level has older versions of its rows. Each chunk would have to name its siblings, which needs a new format and was not built.
+- **Needless seals.** `losesOnlyWhatSeveralCorruptObjectsHeld` failed for seed 24 with three buckets and three log buckets. One lost record had published a flush, so the known chunks
+  did not reach the threshold of the merge in another, and its inputs counted as lost. If a merge's first output is stored, each further lost record now counts as a possible flush.
+  That seed passes with this change. Of 300 histories with only such corrupt records, 5 instead of 6 still fail the checker, and were not traced.
 - **Also seen once**, and not traced: a segment that the repair restored and reported as uncertain referenced a pack that was absent afterwards.
 - **Tests.** In `LostMetadataRepairTest`: `lossOfATableChunkWithSeveralRecordsUndoesNoRetentionChangeWithoutAReport`, `lossOfAnEarlierCheckpointWithItsRecordsIsReported`,
-  and the expected failure `lossOfOneOutputOfAMergeWithSeveralRecordsIsReported`. The mutant `repair-ignores-checkpoint-gap`.
+  `lossOfOneOutputOfAMergeWithSeveralRecordsIsReported`, `lossOfTheRecordsOfAFlushAndItsMergeSealsNothing`,
+  and the expected failure `lossOfAMergeOutputWithOnlyWritersAndSeveralRecordsIsReported`. The mutant `repair-ignores-checkpoint-gap`.

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -114,9 +115,17 @@ final class LostPublications {
      * collection: all of them are absent, and the merge's output is stored or was merged again. Blocks.
      *
      * @param hasOnlyKeysIn whether a chunk is readable, and all of its rows are in a range
+     * @param hasUnrecordedMerge whether the first output of a merge is stored, although no surviving record has published it
      */
     Set<TableKey> inferMergedTables(
-            TableSettings settings, Predicate<ChunkKey> isStored, BiPredicate<TableKey, KeyRange> hasOnlyKeysIn) {
+            TableSettings settings,
+            Predicate<ChunkKey> isStored,
+            BiPredicate<TableKey, KeyRange> hasOnlyKeysIn,
+            BooleanSupplier hasUnrecordedMerge) {
+        // Each other lost record may have published a flush, which the known lists lack.
+        TableSettings planSettings = lostRecordCount > 1 && hasUnrecordedMerge.getAsBoolean()
+                ? settings.withLevel0MergeThreshold(Math.max(1, settings.level0MergeThreshold() - lostRecordCount + 1))
+                : settings;
         Optional<ChunkKey> reservedKey = reservedKeyAtLoss.get();
         List<TableKey> outputs = unresolvedIntents.stream()
                 .filter(key -> !reservedKey.equals(Optional.of(key)))
@@ -132,8 +141,8 @@ final class LostPublications {
                                 size -> size - 1)
                         .mapToObj(size -> tables.subList(0, size)))
                 // An owner starts the most urgent merge. After a second loss, the list may be outdated.
-                .flatMap(
-                        tables -> planMerges(settings, tables).stream().limit(lostRecordCount > 1 ? Long.MAX_VALUE : 1))
+                .flatMap(tables ->
+                        planMerges(planSettings, tables).stream().limit(lostRecordCount > 1 ? Long.MAX_VALUE : 1))
                 .filter(plan -> plan.getInputKeys().stream().noneMatch(isStored))
                 // The outputs of another merge do not account for an absent chunk.
                 .filter(plan -> lostRecordCount > 1

@@ -9,11 +9,13 @@ import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Streams;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.CheckpointRange;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.RowCodec;
+import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.format.table.Row;
 import io.epochstore.core.format.table.SalvagedChunk;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -138,9 +142,19 @@ final class TableSalvage {
         if (!ordered) {
             inventory.listStore();
         }
+        Set<TableKey> liveKeys = Set.copyOf(Lists.transform(tables, TableChunkDescriptor::key));
         Predicate<ChunkKey> isStored =
                 key -> inventory.isListed(key) || context.getStore().objects().exists(key.format());
-        Set<TableKey> mergedKeys = journal.getPublications().inferMergedTables(settings, isStored, this::hasOnlyKeysIn);
+        Set<TableKey> mergedKeys = journal.getPublications()
+                .inferMergedTables(
+                        settings,
+                        isStored,
+                        this::hasOnlyKeysIn,
+                        () -> inventory
+                                .streamKeys(TableKey.class)
+                                .anyMatch(key -> !liveKeys.contains(key)
+                                        && journal.mayBePublished(key)
+                                        && coversAllEarlierCheckpoints(key)));
         List<Candidate> published = new ArrayList<>();
         for (int index = 0; index < tables.size(); index++) {
             TableChunkDescriptor table = tables.get(index);
@@ -164,7 +178,6 @@ final class TableSalvage {
         }
         if (!ordered || !lostRanges.isEmpty()) {
             inventory.listStore();
-            Set<TableKey> liveKeys = Set.copyOf(Lists.transform(tables, TableChunkDescriptor::key));
             inspectChunks(inventory
                     .streamKeys(TableKey.class)
                     .filter(key -> !liveKeys.contains(key))
@@ -175,7 +188,9 @@ final class TableSalvage {
                     .filter(chunk -> chunk.status() != Status.OBSOLETE || !restorePoints.precedesRestore(chunk.key()))
                     .toList());
         }
-        if (!ordered && lacksCheckpoint(Math.max(journal.getCheckpointedPosition(), log.getCollectedPosition()))) {
+        if (!ordered
+                && (lacksCheckpoint(Math.max(journal.getCheckpointedPosition(), log.getCollectedPosition()))
+                        || hasUnpairedRow())) {
             lostRanges.add(new LostRange(journal.findLostKey().orElseThrow(), 0, KeyRange.ALL));
         }
     }
@@ -203,6 +218,42 @@ final class TableSalvage {
                 && getCheckpointedPosition() < Math.max(minPosition, endPosition)
                 && findLossCause(Table.COUNTERS.encodeKey(Counter.CHECKPOINT_END.getCode()))
                         .isEmpty();
+    }
+
+    /** Returns whether a checkpointed live segment has only one of its name row and its segment row, and no known loss explains that. */
+    private boolean hasUnpairedRow() {
+        byte[] counterKey = Table.COUNTERS.encodeKey(Counter.NEXT_SERIAL.getCode());
+        Set<byte[]> storedKeys = new TreeSet<>(Arrays::compareUnsigned);
+        Set<byte[]> requiredKeys = new TreeSet<>(Arrays::compareUnsigned);
+        // An unfinished checkpoint can have written only one of the rows, but not the counter, whose key precedes
+        // theirs.
+        long idLimit = 0;
+        Iterator<Entry> entries =
+                iterateEntries(EnumSet.of(Table.COUNTERS, Table.SEGMENT_NAMES, Table.SEGMENTS)::contains);
+        while (entries.hasNext()) {
+            Entry entry = entries.next();
+            storedKeys.add(entry.getKey());
+            for (Row row : entry.hasTombstone()
+                    ? List.<Row>of()
+                    : entry.streamLiveValues().toList()) {
+                Table table = Table.ofKey(row.getKey());
+                if (Arrays.equals(row.getKey(), counterKey)) {
+                    idLimit = Math.max(idLimit, codec.decodeNumber(row) * Format.MAX_CONTAINERS);
+                } else if (table == Table.SEGMENT_NAMES && codec.decodeNumber(row) < idLimit) {
+                    requiredKeys.add(Table.SEGMENTS.encodeKey(codec.decodeNumber(row)));
+                } else if (table == Table.SEGMENTS
+                        && Table.decodeField(row.getKey(), 0) < idLimit
+                        && entry.streamValues()
+                                .map(codec::decodeSegment)
+                                .noneMatch(segment -> segment.state() == SegmentRow.State.DELETED)) {
+                    requiredKeys.add(Table.SEGMENT_NAMES.encodeKey(
+                            codec.decodeSegment(row).name()));
+                }
+            }
+        }
+        return requiredKeys.stream()
+                .anyMatch(key ->
+                        !storedKeys.contains(key) && findLossCause(key, OLDEST).isEmpty());
     }
 
     private Stream<Source> streamLiveSources() {
@@ -341,6 +392,14 @@ final class TableSalvage {
         } catch (CorruptObjectException reportedByInspection) {
             return false;
         }
+    }
+
+    private boolean coversAllEarlierCheckpoints(TableKey key) {
+        return inspectChunk(new Candidate(key, Status.OBSOLETE, OLDEST, KeyRange.ALL))
+                .source()
+                .map(Source::checkpoints)
+                .filter(range -> range.startPosition() == 0 && range.endPosition() > 0)
+                .isPresent();
     }
 
     private void inspectChunks(List<Candidate> chunks) {

@@ -6,6 +6,7 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.JournalWriter;
@@ -22,6 +23,7 @@ import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -172,6 +174,59 @@ class LostMetadataRepairTest {
             RepairReport report =
                     repairLostTableAndRecords(fixture, lostTable.key().format(), start);
 
+            assertThat(report.segmentsMayBeMissing()).isTrue();
+        });
+    }
+
+    /** The lost records have published the last chunks of level 0, and the merge that these caused. */
+    @Test
+    void lossOfTheRecordsOfAFlushAndItsMergeSealsNothing() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.appendText("aa");
+            cluster.await(fixture.owner.container().checkpointNow());
+            String inputKey =
+                    cluster.recoverVersion().journal().tables().getFirst().key().format();
+            JournalKey start = cluster.recoverVersion().getJournalEnd();
+            fixture.appendText("aa");
+            cluster.await(fixture.owner.container().checkpointNow());
+            for (int index = 0; index < 3; index++) {
+                fixture.appendText("b");
+                fixture.collectGarbage();
+                cluster.sleepMillis(1000);
+            }
+            fixture.appendText("b");
+            assertThat(cluster.getObjects()).doesNotContainKey(inputKey);
+            corruptRecords(fixture, start);
+
+            assertThat(fixture.repairOnce().uncertainSegments()).isEmpty();
+
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaaabbbb");
+        });
+    }
+
+    /** No other row contradicts the absence of a writer's. */
+    @Test
+    void lossOfAMergeOutputWithOnlyWritersAndSeveralRecordsIsReported() {
+        RepairCluster.runScenario(SEED_WITH_SMALL_TABLES, cluster -> {
+            var fixture = new RepairTest.Fixture(cluster);
+            cluster.sleepMillis(100);
+            JournalKey start = cluster.recoverVersion().getJournalEnd();
+            for (int round = 1; round <= 4; round++) {
+                for (int index = 0; index < 10; index++) {
+                    cluster.openWriter(
+                            fixture.owner.container(), new WriterKey(fixture.segmentId, new UUID(index, round + 1L)));
+                }
+                cluster.await(fixture.owner.container().collectNow());
+            }
+            cluster.sleepMillis(30_000);
+            TableChunkDescriptor lostTable = cluster.recoverVersion().journal().tables().stream()
+                    .filter(table -> table.level() > 0 && Table.ofKey(table.firstKey()) == Table.WRITERS)
+                    .findFirst()
+                    .orElseThrow();
+
+            RepairReport report =
+                    repairLostTableAndRecords(fixture, lostTable.key().format(), start);
+
             KnownBug.expectFailure(
                     "bug-repair-hides-lost-table-chunk",
                     () -> assertThat(report.segmentsMayBeMissing()).isTrue());
@@ -180,6 +235,12 @@ class LostMetadataRepairTest {
 
     private static RepairReport repairLostTableAndRecords(
             RepairTest.Fixture fixture, String tableKey, JournalKey start) {
+        corruptRecords(fixture, start);
+        fixture.damageObject(tableKey, InjectedDamage.Kind.DELETE);
+        return fixture.repairOnce();
+    }
+
+    private static void corruptRecords(RepairTest.Fixture fixture, JournalKey start) {
         fixture.owner.process().kill();
         fixture.cluster.sleepMillis(1000);
         LongStream.range(
@@ -187,8 +248,6 @@ class LostMetadataRepairTest {
                         fixture.cluster.recoverVersion().getJournalEnd().offset())
                 .forEach(offset ->
                         fixture.damageObject(start.withOffset(offset).format(), InjectedDamage.Kind.FLIP_LAST_BYTE));
-        fixture.damageObject(tableKey, InjectedDamage.Kind.DELETE);
-        return fixture.repairOnce();
     }
 
     @Test
