@@ -11,4 +11,4 @@
   nothing could verify, relocate or collect it.
 - **Cost:** the repair copies the bucket's live bytes, and still seals the segments of a container whose journal was there. It fails if the bucket stops answering meanwhile.
 - **Tests:** `LostChunkBucketTest.repairCopiesEveryAcknowledgedByteOutOfARetiredBucket` and its neighbours, `BucketOwnershipTest.copyDoesNotReadTheRetiredBucketOfTheOriginal`,
-  `model/lost_chunk_bucket.pml`, and the mutant `retired-chunk-referenced`. The tests had given `repair` the simulated store directly, which ignored the retirement. It now gets the routed one, as in the command.
+  `model/lost_chunk_bucket.pml`, and the mutant `retired-chunks-ignored`. The tests had given `repair` the simulated store directly, which ignored the retirement. It now gets the routed one, as in the command.

@@ -12,7 +12,7 @@
   again. Each restart took 5 to 8 s to reach ZooKeeper, and 10 to 12 s more until the election: once while 40% of the store's requests failed, and once with a bucket down.
   In 48 simulated runs with five successive crashes, power losses or pauses among six nodes, no call took 10 s.
 - **A silent bucket.** In `verify buckets`, all nodes restart while a log bucket gives no answer. A founder waited 2 s for its settings, warmed up, and waited 4 s for its owner record.
-  Both timeouts now overlap the warm-up. On four busy cores without an AOT cache, the longest call of that restart fell from 23.1 and 25.5 s to 20.8 and 21.9 s. About 12 s of the rest
+  Both timeouts now overlap the warm-up. On four busy cores without an AOT cache, the longest call of that restart fell from 23.1 and 25.5 s to 20.8, 21.9 and at most 22.3 s, under varying load. About 12 s of the rest
   are the JVM's start and the warm-up, 2 s the wait for former members, and 2 to 4 s the takeovers.
 - **Tests.** `BucketOwnershipTest.timeoutOfASilentBucketOverlapsTheWarmUp`. In `FailoverScenarioTest`: `callIsServedWithinTheBoundAlthoughRestartedNodesPause`, and the expected failure
   `callIsServedWithinTheBoundAlthoughManyRestartedNodesPause`.
