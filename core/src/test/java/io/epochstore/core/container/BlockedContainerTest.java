@@ -390,12 +390,12 @@ class BlockedContainerTest {
                 }
                 return releaseLog.isDone() ? TestCluster.TRANSIENT_FAILURE : new StoreFault.None();
             });
-            buckets.addChunkBucket();
             List<CompletableFuture<Long>> appends = new ArrayList<>();
             while (appends.size() < pendingCount) {
                 appends.add(cluster.startAppend(owner, writer.newAppend(appends.size() + 1, "x")));
-                cluster.sleepMillis(50);
+                cluster.sleepMillis(300);
             }
+            buckets.addChunkBucket();
             cluster.sleepMillis(8000);
             appends.add(cluster.startAppend(owner, writer.newAppend(pendingCount + 1, "y")));
             CompletableFuture<?> query = owner.getSegmentInfo("truck");
