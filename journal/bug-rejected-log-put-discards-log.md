@@ -10,6 +10,7 @@
 - **Failed attempt:** the first version closed the log at the rejection. An independent model tester found that one 403 then stopped all appends for as long as the checkpoint's PUTs failed.
 - **Rejected:** repeating the PUT without limit, since a 403 may be particular to one node.
 - **Cost:** the takeover after a rejected log PUT starts one checkpoint later. An outage of the log buckets causes one checkpoint in each container.
-- **Limit:** an owner that crashes or hands off before that checkpoint still loses the only copy. `repair` then reports and seals its segments.
+- **Limit:** an owner that crashes or hands off before that checkpoint, or whose checkpoint is rejected too, still loses the only copy. `repair` then reports and seals its segments.
+- **Changed test:** `ReopenedContainerTest` relied on this bug to end an epoch whose checkpoint was stalled. It now also rejects that checkpoint; its assertions are unchanged.
 - **Tests:** in `LogCopyDamageTest`: `ownerKeepsItsLogIfItsLostLogBucketRejectsAPut`, `ownerCheckpointsBeforeALostLogBucketCausesItsFailover`,
   `rejectedLogPutIsRepeatedWhileItsCheckpointIsStalled` and `rejectedLogPutEndsAHandoffThatHasStoppedTheCheckpoints`.

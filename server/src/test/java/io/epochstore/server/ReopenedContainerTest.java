@@ -41,6 +41,11 @@ class ReopenedContainerTest {
 
             var rejected = new CompletableFuture<Void>();
             cluster.interceptCreates(key -> {
+                // An owner keeps its log after a rejected log PUT, until its checkpoint succeeds or is rejected too.
+                if (rejected.isDone() && key.contains("/table/")) {
+                    throw new ObjectStoreException(
+                            ObjectStoreException.Kind.REJECTED, "access to " + key + " is denied");
+                }
                 failCheckpoint(key);
                 if (key.equals(lastChunk.withOffset(lastChunk.offset() + 1).format())) {
                     objects.remove(lastChunk.format());
