@@ -11,6 +11,7 @@ import io.epochstore.protocol.v1.RoutingServiceGrpc;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -93,14 +94,21 @@ final class CallDispatcher {
             headers.put(Routing.FORWARD_TO_HEADER, target.forwardedNodeId());
         }
         return new NodeCall<>(
-                loop, target.connection().address(), () -> createCall(target, method), headers, handler, observer);
+                loop,
+                target.connection().address(),
+                tracerFactory -> createCall(target, method, tracerFactory),
+                headers,
+                handler,
+                observer);
     }
 
     /** Appends and subscriptions use frames unless they are forwarded, and so do the pings that monitor their connections. */
-    private <Q, R> ClientCall<Q, R> createCall(CallTarget target, MethodDescriptor<Q, R> method) {
+    private <Q, R> ClientCall<Q, R> createCall(
+            CallTarget target, MethodDescriptor<Q, R> method, ClientStreamTracer.Factory tracerFactory) {
         Connection key = target.connection();
-        Supplier<ClientCall<Q, R>> grpcCall =
-                () -> transport.getChannel(key.address(), key.index()).newCall(method, CALL_OPTIONS);
+        Supplier<ClientCall<Q, R>> grpcCall = () -> transport
+                .getChannel(key.address(), key.index())
+                .newCall(method, CALL_OPTIONS.withStreamTracerFactory(tracerFactory));
         if (target.forwardedNodeId() != null) {
             return grpcCall.get();
         }

@@ -142,7 +142,8 @@ final class ChannelPool implements AutoCloseable {
 
     @VisibleForTesting
     NettyChannelBuilder configureChannel(String nodeAddress) {
-        NettyChannelBuilder builder = NettyChannelBuilder.forTarget(NodeAddresses.toTarget(nodeAddress), credentials);
+        NettyChannelBuilder builder = NettyChannelBuilder.forTarget(
+                NodeAddresses.toTarget(nodeAddress), FrameCopyingNegotiator.wrapCredentials(credentials));
         if (proxy != null) {
             ProxyDetector detector = createProxyDetector(proxy);
             builder.proxyDetector(detector).setNameResolverArg(NodeAddresses.CONFIGURED_PROXY, detector);

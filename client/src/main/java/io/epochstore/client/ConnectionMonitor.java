@@ -24,6 +24,9 @@ final class ConnectionMonitor implements NodeCall.Observer {
     private final Set<NodeCall<?, ?>> calls = new LinkedHashSet<>();
     private int silentTicks;
 
+    /** A response that is arriving prevents a stall, but not the pings, without which the node's keepalive would time out behind it. */
+    private long ticksWithoutInput;
+
     /** Grows on a slow link, where a ping waits behind appends that a replacement of the connection would only resend. */
     private int stallTicks = MIN_STALL_TICKS;
 
@@ -51,10 +54,16 @@ final class ConnectionMonitor implements NodeCall.Observer {
     }
 
     boolean isStalled() {
-        return silentTicks >= stallTicks;
+        return Math.min(silentTicks, ticksWithoutInput) >= stallTicks;
     }
 
     void onTick() {
+        ticksWithoutInput++;
+        for (NodeCall<?, ?> call : calls) {
+            if (call.pollInput()) {
+                ticksWithoutInput = 1;
+            }
+        }
         if (silentTicks == 0) {
             stallTicks = Math.max(MIN_STALL_TICKS, stallTicks - 1);
         }

@@ -2,11 +2,13 @@ package io.epochstore.client;
 
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.grpc.ClientCall;
+import io.grpc.ClientStreamTracer;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.net.ConnectException;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One gRPC call whose events run on the event loop. No event follows {@link #cancel}. Confined to the loop. */
@@ -17,6 +19,7 @@ final class NodeCall<Q, R> {
     private final String address;
     private final Handler<R> handler;
     private final Observer observer;
+    private final AtomicBoolean inputReceived = new AtomicBoolean();
 
     /** Null if the call could not start, has closed or has been cancelled. */
     private @Nullable ClientCall<Q, R> call;
@@ -29,7 +32,7 @@ final class NodeCall<Q, R> {
     NodeCall(
             EventLoop loop,
             String address,
-            Supplier<ClientCall<Q, R>> callFactory,
+            Function<ClientStreamTracer.Factory, ClientCall<Q, R>> callFactory,
             Metadata headers,
             Handler<R> handler,
             Observer observer) {
@@ -39,7 +42,7 @@ final class NodeCall<Q, R> {
         this.observer = observer;
         var listener = new EventListener();
         try {
-            ClientCall<Q, R> created = callFactory.get();
+            ClientCall<Q, R> created = callFactory.apply(new InputTracerFactory());
             created.start(listener, headers);
             call = created;
         } catch (RuntimeException failure) {
@@ -66,6 +69,11 @@ final class NodeCall<Q, R> {
 
     boolean isAwaitingResponse() {
         return handler.isAwaitingResponse();
+    }
+
+    /** Returns whether any bytes of a response have arrived since the last call of this method. */
+    boolean pollInput() {
+        return inputReceived.getAndSet(false);
     }
 
     void send(Q request) {
@@ -108,6 +116,18 @@ final class NodeCall<Q, R> {
 
     ErrorDetail toError(Status status) {
         return Errors.fromStatus(address, status);
+    }
+
+    private final class InputTracerFactory extends ClientStreamTracer.Factory {
+        @Override
+        public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
+            return new ClientStreamTracer() {
+                @Override
+                public void inboundWireSize(long bytes) {
+                    inputReceived.set(true);
+                }
+            };
+        }
     }
 
     private final class EventListener extends ClientCall.Listener<R> {

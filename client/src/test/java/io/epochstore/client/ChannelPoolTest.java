@@ -2,6 +2,9 @@ package io.epochstore.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.epochstore.protocol.v1.ReadRequest;
+import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -11,6 +14,8 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -85,6 +90,48 @@ class ChannelPoolTest {
         } finally {
             eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
         }
+    }
+
+    @Test
+    void pausedStreamRetainsOnlyItsOwnBytes() throws Exception {
+        var allocator = new UnpooledByteBufAllocator(/* preferDirect= */ true);
+        try (var node = new ScriptedNode("cluster");
+                var pool = new ChannelPool(InsecureChannelCredentials.create(), null)) {
+            ManagedChannel channel = pool.configureChannel(node.getAddress())
+                    .withOption(ChannelOption.ALLOCATOR, allocator)
+                    .build();
+            try {
+                var segments = SegmentServiceGrpc.newBlockingStub(channel);
+                var active = segments.read(ReadRequest.getDefaultInstance());
+                // A blocking call starts on a new connection only while a thread waits for it.
+                var firstResponse = CompletableFuture.supplyAsync(active::next);
+                var activeCall = node.reads.take();
+                activeCall.respond(ReadResponse.getDefaultInstance());
+                firstResponse.join();
+                var paused = segments.read(ReadRequest.getDefaultInstance());
+                var pausedCall = node.reads.take();
+
+                for (int index = 0; index < 500; index++) {
+                    pausedCall.respond(createReadResponse(1000));
+                    activeCall.respond(createReadResponse(100_000));
+                    active.next();
+                }
+
+                assertThat(allocator.metric().usedDirectMemory()
+                                + allocator.metric().usedHeapMemory())
+                        .isLessThan(4 << 20);
+                pausedCall.complete(ReadResponse.getDefaultInstance());
+                assertThat(paused).toIterable().hasSize(501);
+            } finally {
+                channel.shutdownNow();
+            }
+        }
+    }
+
+    private static ReadResponse createReadResponse(int dataBytes) {
+        return ReadResponse.newBuilder()
+                .setData(ByteString.copyFrom(new byte[dataBytes]))
+                .build();
     }
 
     /** Returns {@code OK} once the call can send, or the status with which it ends before. */

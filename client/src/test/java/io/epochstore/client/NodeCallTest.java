@@ -39,7 +39,7 @@ class NodeCallTest {
             var call = new NodeCall<>(
                     loop,
                     node.getAddress(),
-                    () -> createObservedCall(channel),
+                    tracerFactory -> createObservedCall(channel),
                     new Metadata(),
                     new Recorder(),
                     NodeCall.Observer.NONE);

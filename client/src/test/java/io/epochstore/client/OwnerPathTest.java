@@ -3,8 +3,10 @@ package io.epochstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.ReportUnusableNodeRequest.Cause;
 import io.epochstore.protocol.v1.RoutingUpdate;
 import io.grpc.Status;
@@ -65,6 +67,28 @@ class OwnerPathTest extends ScriptedClusterFixture {
         KnownBug.expectFailure(
                 "bug-dropped-large-packets-stall-appends",
                 () -> assertThat(forwarded).isTrue());
+    }
+
+    @Test
+    void keepsAConnectionOnWhichAResponseIsArriving() throws Exception {
+        try (var proxy = new SilencingProxy(nodeC)) {
+            openWriterAt(proxy.getAddress());
+            proxy.setBytesPerSecond(150_000);
+            ByteString data = ByteString.copyFrom(new byte[1 << 20]);
+
+            var result = client.read(SEGMENT_ID, 0, data.size());
+            nodeC.reads
+                    .take()
+                    .complete(ReadResponse.newBuilder()
+                            .setEndOffset(data.size())
+                            .setData(data)
+                            .build());
+
+            while (!result.isDone()) {
+                assertThat(nodeC.reads.poll(100, TimeUnit.MILLISECONDS)).isNull();
+            }
+            assertThat(result.join().size()).isEqualTo(data.size());
+        }
     }
 
     private boolean isForwardedWithPacketLimit(int maxPacketBytes) throws Exception {

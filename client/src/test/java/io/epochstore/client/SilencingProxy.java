@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** A TCP proxy for one node that can discard the traffic of connections without closing them. */
 final class SilencingProxy implements AutoCloseable {
@@ -18,6 +19,7 @@ final class SilencingProxy implements AutoCloseable {
     private final Set<Socket> openSockets = ConcurrentHashMap.newKeySet();
     private final Set<Socket> silentSockets = ConcurrentHashMap.newKeySet();
     private volatile boolean newConnectionsSilent;
+    private volatile long delayNanosPerByte;
     private volatile int maxReadBytes = Integer.MAX_VALUE;
 
     SilencingProxy(ScriptedNode node) throws IOException {
@@ -50,6 +52,10 @@ final class SilencingProxy implements AutoCloseable {
         maxReadBytes = bytes;
     }
 
+    void setBytesPerSecond(int bytesPerSecond) {
+        delayNanosPerByte = TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
+    }
+
     @Override
     public void close() throws IOException {
         listener.close();
@@ -69,6 +75,7 @@ final class SilencingProxy implements AutoCloseable {
                 byte[] buffer = new byte[64 << 10];
                 int length;
                 while ((length = source.getInputStream().read(buffer)) > 0) {
+                    TimeUnit.NANOSECONDS.sleep(length * delayNanosPerByte);
                     if (length > maxReadBytes) {
                         silentSockets.add(source);
                     }
