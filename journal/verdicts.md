@@ -57,7 +57,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Refused certificate exits with 5 | [Fixed](bug-refused-certificate-exit-code.md) | `connect` treats the node's TLS alert as a denial |
 | Client trusts one of two authorities with one subject | [Fixed](bug-client-trusts-last-authority.md) | It builds its trust store as nodes do |
 | Absent node hides a removed token | [Fixed](bug-absent-node-hides-denial.md) | Two denials suffice if no other node is reachable |
-| Another thread runs an append's callback | [Partly open](bug-other-thread-runs-callback.md) | Fixed except between two stages that the JDK attaches directly |
+| Another thread runs an append's callback | [Partly open](bug-other-thread-runs-callback.md) | Fixed for `join`, `get` and the simple asynchronous stages |
 | `connect` is denied during a slow handshake | [Fixed](bug-slow-handshake-denies-connect.md) | Silence no longer counts as a failure |
 | Concurrent uploads time out | [Fixed](bug-concurrent-uploads-time-out.md) | The link must carry one append of each within the timeout |
 | Paused input stream retains the bytes of others | [Fixed](bug-paused-stream-retains-memory.md) | |

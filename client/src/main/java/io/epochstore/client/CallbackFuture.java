@@ -10,15 +10,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +27,10 @@ import org.jspecify.annotations.Nullable;
  * A future that the callback thread completes, or a stage that depends on one. A callback that waited for it without a
  * timeout would stop every result of the client permanently, so it gets an {@link IllegalStateException} instead.
  *
- * <p>In a plain future, any thread that waits for it, completes it, adds a stage or runs an asynchronous one may also run its
- * remaining dependent actions. Those belong to the callback thread, so each stage depends on its own {@link StageSource}. A stage
- * that waits for either of two futures has none, since a future that never completes would accumulate them.
+ * <p>In a plain future, a thread that has waited for it, or has run one of its asynchronous stages, also runs its remaining
+ * dependent actions. Those belong to the callback thread, so such threads depend on a private future instead.
  */
-final class CallbackFuture<T> extends StageInterceptingFuture<T> {
+final class CallbackFuture<T> extends CompletableFuture<T> {
     /** A function on another executor can return a future of the client after a callback has begun to wait. */
     private static final Duration DEADLOCK_CHECK_INTERVAL = Duration.ofMillis(50);
 
@@ -40,51 +40,175 @@ final class CallbackFuture<T> extends StageInterceptingFuture<T> {
      * The stages that this one waits for. It is this future itself if the callback thread completes it. Dependent stages share
      * the reference.
      */
-    private final AtomicReference<List<CompletionStage<?>>> origins;
+    private volatile AtomicReference<List<CompletionStage<?>>> origins;
 
     /** Shared, so that polling does not accumulate dependent actions, until another action is added that would run before it. */
     private volatile @Nullable TimedWait timedWait;
 
     private record TimedWait(CompletableFuture<Void> signal, int dependentCount) {}
 
-    /** The private stage whose result this future repeats. */
-    private final @Nullable CompletableFuture<T> privateStage;
-
-    /** The top of the stack of sources that wait for this future. */
-    private final AtomicReference<@Nullable StageSource> newestSource = new AtomicReference<>();
-
-    /** Whether another thread that gets the dependent action of a source must leave it to the callback thread. */
-    private volatile boolean reserved;
+    /** Whether this is the private source of one asynchronous stage. */
+    private boolean isolated;
 
     CallbackFuture(CallbackQueue callbacks) {
         this.callbacks = callbacks;
         this.origins = new AtomicReference<>(List.of(this));
-        this.privateStage = null;
     }
 
-    private CallbackFuture(
-            CallbackQueue callbacks,
-            AtomicReference<List<CompletionStage<?>>> origins,
-            CompletableFuture<T> privateStage) {
+    private CallbackFuture(CallbackQueue callbacks, AtomicReference<List<CompletionStage<?>>> origins) {
         this.callbacks = callbacks;
         this.origins = origins;
-        this.privateStage = privateStage;
     }
 
     @Override
-    public boolean complete(@Nullable T value) {
-        return completeOnce(() -> super.complete(value));
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+        return new CallbackFuture<>(callbacks, origins);
     }
 
     @Override
-    public boolean completeExceptionally(Throwable failure) {
-        requireNonNull(failure);
-        return completeOnce(() -> super.completeExceptionally(failure));
+    public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> function) {
+        return thenApplyAsync(function, defaultExecutor());
     }
 
     @Override
-    public boolean cancel(boolean mayInterruptIfRunning) {
-        return completeOnce(() -> super.cancel(mayInterruptIfRunning)) || isCancelled();
+    public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> function, Executor executor) {
+        return isolated
+                ? super.thenApplyAsync(function, executor)
+                : createIsolatedCopy().thenApplyAsync(function, executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action) {
+        return thenAcceptAsync(action, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action, Executor executor) {
+        return isolated
+                ? super.thenAcceptAsync(action, executor)
+                : createIsolatedCopy().thenAcceptAsync(action, executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> thenRunAsync(Runnable action) {
+        return thenRunAsync(action, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<Void> thenRunAsync(Runnable action, Executor executor) {
+        return isolated
+                ? super.thenRunAsync(action, executor)
+                : createIsolatedCopy().thenRunAsync(action, executor);
+    }
+
+    @Override
+    public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action) {
+        return whenCompleteAsync(action, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action, Executor executor) {
+        return isolated
+                ? super.whenCompleteAsync(action, executor)
+                : createIsolatedCopy().whenCompleteAsync(action, executor);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> function) {
+        return handleAsync(function, defaultExecutor());
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handleAsync(
+            BiFunction<? super T, Throwable, ? extends U> function, Executor executor) {
+        return isolated
+                ? super.handleAsync(function, executor)
+                : createIsolatedCopy().handleAsync(function, executor);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenCompose(Function<? super T, ? extends CompletionStage<U>> function) {
+        return this.<T, U>composeStage(function, tracked -> super.thenCompose(tracked));
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenComposeAsync(Function<? super T, ? extends CompletionStage<U>> function) {
+        return this.<T, U>composeStage(function, tracked -> super.thenComposeAsync(tracked));
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenComposeAsync(
+            Function<? super T, ? extends CompletionStage<U>> function, Executor executor) {
+        return this.<T, U>composeStage(function, tracked -> super.thenComposeAsync(tracked, executor));
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyCompose(Function<Throwable, ? extends CompletionStage<T>> function) {
+        return this.<Throwable, T>composeStage(function, tracked -> super.exceptionallyCompose(tracked));
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyComposeAsync(Function<Throwable, ? extends CompletionStage<T>> function) {
+        return this.<Throwable, T>composeStage(function, tracked -> super.exceptionallyComposeAsync(tracked));
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyComposeAsync(
+            Function<Throwable, ? extends CompletionStage<T>> function, Executor executor) {
+        return this.<Throwable, T>composeStage(function, tracked -> super.exceptionallyComposeAsync(tracked, executor));
+    }
+
+    @Override
+    public <U, V> CompletableFuture<V> thenCombine(
+            CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> function) {
+        return trackBoth(super.thenCombine(other, function), other);
+    }
+
+    @Override
+    public <U, V> CompletableFuture<V> thenCombineAsync(
+            CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> function) {
+        return trackBoth(super.thenCombineAsync(other, function), other);
+    }
+
+    @Override
+    public <U, V> CompletableFuture<V> thenCombineAsync(
+            CompletionStage<? extends U> other,
+            BiFunction<? super T, ? super U, ? extends V> function,
+            Executor executor) {
+        return trackBoth(super.thenCombineAsync(other, function, executor), other);
+    }
+
+    @Override
+    public <U> CompletableFuture<Void> thenAcceptBoth(
+            CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
+        return trackBoth(super.thenAcceptBoth(other, action), other);
+    }
+
+    @Override
+    public <U> CompletableFuture<Void> thenAcceptBothAsync(
+            CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
+        return trackBoth(super.thenAcceptBothAsync(other, action), other);
+    }
+
+    @Override
+    public <U> CompletableFuture<Void> thenAcceptBothAsync(
+            CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action, Executor executor) {
+        return trackBoth(super.thenAcceptBothAsync(other, action, executor), other);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterBoth(CompletionStage<?> other, Runnable action) {
+        return trackBoth(super.runAfterBoth(other, action), other);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action) {
+        return trackBoth(super.runAfterBothAsync(other, action), other);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action, Executor executor) {
+        return trackBoth(super.runAfterBothAsync(other, action, executor), other);
     }
 
     @Override
@@ -134,114 +258,45 @@ final class CallbackFuture<T> extends StageInterceptingFuture<T> {
         return super.get();
     }
 
-    @Override
-    <U> CompletableFuture<U> addStage(Function<CompletableFuture<T>, CompletableFuture<U>> factory) {
-        return publishStage(factory.apply(createSource()));
+    /** Returns a future that succeeds when this one is done. The dependent action never runs, so it cannot run the others. */
+    private CompletableFuture<Void> createSignal() {
+        var signal = new CompletableFuture<Void>();
+        var unused = super.whenCompleteAsync((value, failure) -> {}, action -> signal.complete(null));
+        return signal;
     }
 
-    @Override
-    <I, U> CompletableFuture<U> addComposedStage(
+    /** Unlike {@link #copy}, does not wrap a failure. */
+    private CallbackFuture<T> createIsolatedCopy() {
+        var copy = new CallbackFuture<T>(callbacks, origins);
+        copy.isolated = true;
+        var unused = handle(
+                (value, failure) -> failure == null ? copy.complete(value) : copy.completeExceptionally(failure));
+        return copy;
+    }
+
+    /** Returns the stage that {@code composer} creates, which waits for this future and then for the result of {@code function}. */
+    private <I, U> CompletableFuture<U> composeStage(
             Function<? super I, ? extends CompletionStage<U>> function,
-            BiFunction<CompletableFuture<T>, Function<I, CompletionStage<U>>, CompletableFuture<U>> factory) {
+            Function<Function<I, CompletionStage<U>>, CompletableFuture<U>> composer) {
         var awaited = new AtomicReference<List<CompletionStage<?>>>(List.of(this));
-        CompletableFuture<U> composed = factory.apply(createSource(), input -> {
+        CompletableFuture<U> composed = composer.apply(input -> {
             CompletionStage<U> next = function.apply(input);
             awaited.set(List.of(next));
-            return toSource(next);
+            return next;
         });
         return trackOrigins(composed, awaited);
     }
 
-    @Override
-    <U, V> CompletableFuture<V> addCombinedStage(
-            CompletionStage<U> other,
-            BiFunction<CompletableFuture<T>, CompletionStage<U>, CompletableFuture<V>> factory) {
-        return trackOrigins(
-                factory.apply(createSource(), toSource(other)), new AtomicReference<>(List.of(this, other)));
+    private <U> CompletableFuture<U> trackBoth(CompletableFuture<U> stage, CompletionStage<?> other) {
+        return trackOrigins(stage, new AtomicReference<>(List.of(this, other)));
     }
 
-    @Override
-    <U> CompletableFuture<U> publishStage(CompletableFuture<U> stage) {
-        return publishStage(stage, origins);
-    }
-
-    private <U> CallbackFuture<U> publishStage(
+    private static <U> CompletableFuture<U> trackOrigins(
             CompletableFuture<U> stage, AtomicReference<List<CompletionStage<?>>> awaited) {
-        var published = new CallbackFuture<>(callbacks, awaited, stage);
-        CompletableFuture<CompletionStage<U>> selected = stage.handle((value, failure) -> {
-            published.reserveSources();
-            // A relay to a completed future would run its dependent actions.
-            return published.isDone() ? new CompletableFuture<>() : stage;
-        });
-        relayResult(selected.thenCompose(Function.identity()), published);
-        return published;
-    }
-
-    /** Unlike a dependent action that completes {@code target}, this does not recurse, so a long chain cannot overflow the stack. */
-    private static <U> void relayResult(CompletableFuture<U> source, CompletableFuture<U> target) {
-        var trigger = new CompletableFuture<Void>() {
-            @Override
-            @SuppressWarnings("unchecked") // The only stage of trigger has the type of target.
-            public <V> CompletableFuture<V> newIncompleteFuture() {
-                return (CompletableFuture<V>) target;
-            }
-        };
-        trigger.complete(null);
-        var unused = trigger.thenCompose(value -> source);
-    }
-
-    private <U> CompletableFuture<U> trackOrigins(
-            CompletableFuture<U> stage, AtomicReference<List<CompletionStage<?>>> awaited) {
-        CallbackFuture<U> published = publishStage(stage, awaited);
+        ((CallbackFuture<U>) stage).origins = awaited;
         // A long chain of stages must not retain its completed ones.
-        var unused = published.runOnAnyThread((value, failure) -> awaited.set(List.of()));
-        return published;
-    }
-
-    private boolean completeOnce(BooleanSupplier completion) {
-        if (isDone()) {
-            return false;
-        }
-        reserveSources();
-        if (privateStage != null) {
-            // As in a plain future, the function of a stage that is already done does not run.
-            var unused = runOnAnyThread(
-                    (value, failure) -> requireNonNull(privateStage).complete(null));
-        }
-        return completion.getAsBoolean();
-    }
-
-    private static <U> CompletionStage<U> toSource(CompletionStage<U> stage) {
-        return stage instanceof CallbackFuture<U> future ? future.createSource() : stage;
-    }
-
-    private CompletableFuture<T> createSource() {
-        var source = new StageSource();
-        source.actionStage = runOnAnyThread((value, failure) -> source.passResult(failure));
-        if (!isDone()) {
-            do {
-                source.older = newestSource.get();
-            } while (!newestSource.compareAndSet(source.older, source));
-        }
-        if (isDone()) {
-            source.completeDirectly();
-        }
-        return source.future;
-    }
-
-    /** The thread that completes this future calls this first. */
-    private void reserveSources() {
-        if (!isDone() && callbacks.isCallbackThread()) {
-            reserved = true;
-            callbacks.addReservedFuture(this);
-        }
-    }
-
-    /** Runs the stages that have not run yet. This future must be done. */
-    void completeSources() {
-        for (StageSource source = newestSource.getAndSet(null); source != null; source = source.older) {
-            source.completeDirectly();
-        }
+        var unused = stage.whenComplete((value, failure) -> awaited.set(List.of()));
+        return stage;
     }
 
     private void awaitIfOnCallbackThread() throws InterruptedException {
@@ -249,7 +304,7 @@ final class CallbackFuture<T> extends StageInterceptingFuture<T> {
             return;
         }
         var completion = new CountDownLatch(1);
-        var unused = runOnAnyThread((value, failure) -> completion.countDown());
+        var unused = whenComplete((value, failure) -> completion.countDown());
         do {
             checkState(
                     !awaitsCallbackThread(),
@@ -270,41 +325,5 @@ final class CallbackFuture<T> extends StageInterceptingFuture<T> {
             }
         }
         return false;
-    }
-
-    /** Passes the result of this future to one stage. */
-    private final class StageSource {
-        private final CompletableFuture<T> future = new CompletableFuture<>();
-
-        /** The stage of {@link #passResult}. While it is null, {@link #createSource} passes the result itself. */
-        private volatile @Nullable CompletableFuture<T> actionStage;
-
-        private @Nullable StageSource older;
-
-        /** Links {@link #future} only now, since a thread that follows a link to a completed future runs its dependent actions. */
-        void passResult(@Nullable Throwable failure) {
-            CompletableFuture<T> stage = actionStage;
-            if (stage == null || (reserved && !callbacks.isCallbackThread())) {
-                return;
-            }
-            if (failure == null || failure instanceof CompletionException) {
-                relayResult(stage, future);
-            } else {
-                // A relay would wrap this failure.
-                completeDirectly();
-            }
-        }
-
-        void completeDirectly() {
-            if (!future.isDone()) {
-                var unused = runOnAnyThread((value, failure) -> {
-                    if (failure == null) {
-                        future.complete(value);
-                    } else {
-                        future.completeExceptionally(failure);
-                    }
-                });
-            }
-        }
     }
 }

@@ -1,10 +1,8 @@
 package io.epochstore.client;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,9 +28,6 @@ final class CallbackQueue {
 
     private final List<Runnable> progressListeners = new ArrayList<>();
     private List<Runnable> batch = new ArrayList<>();
-
-    /** Confined to the callback thread. */
-    private final Queue<CallbackFuture<?>> reservedFutures = new ArrayDeque<>();
 
     /** Set while a callback runs. A thread compares it only with itself, so a stale value is harmless. */
     private @Nullable Thread callbackThread;
@@ -83,24 +78,11 @@ final class CallbackQueue {
         pendingDeliveries.add(delivery);
         Runnable callback = () -> {
             trigger.complete(null);
-            runReservedStages();
             pendingDeliveries.remove(delivery);
             delivery.complete(null);
         };
         var unused = source.whenComplete((value, failure) -> callbackExecutor.execute(() -> runCallback(callback)));
         return result;
-    }
-
-    /** Records that the current callback completes {@code future}. Callback thread only. */
-    void addReservedFuture(CallbackFuture<?> future) {
-        reservedFutures.add(future);
-    }
-
-    /** Runs the stages that other threads have removed from their futures. Callback thread only, and never within a stage. */
-    void runReservedStages() {
-        while (!reservedFutures.isEmpty()) {
-            reservedFutures.remove().completeSources();
-        }
     }
 
     boolean isCallbackThread() {
@@ -179,7 +161,6 @@ final class CallbackQueue {
         } catch (Throwable failure) {
             LOG.error("Uncaught exception in a client callback", failure);
         }
-        runReservedStages();
         // An interrupt status that one callback leaves set would abort a blocking call of the next.
         boolean unused = Thread.interrupted();
         deadlockDetector.recordCallbackEnd();

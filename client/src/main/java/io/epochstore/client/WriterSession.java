@@ -244,7 +244,6 @@ final class WriterSession {
         resolveAppend(append, () -> {
             deliveringSequence.advanceTo(append.sequence);
             append.result.complete(new AppendResult(append.sequence, offset));
-            pipeline.getLoop().getCallbacks().runReservedStages();
             deliveredSequence = append.sequence;
         });
         fillWindow();

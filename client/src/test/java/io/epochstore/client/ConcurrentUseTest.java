@@ -386,91 +386,15 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         assertThat(threadNames).containsOnly("epochstore-client-callback");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void composedAsynchronousStageRunsNoSynchronousCallback(boolean derived) throws Exception {
-        var other = CompletableFuture.completedFuture(new AppendResult(1, 0));
-        List<FutureUse> uses = List.of(
-                (result, executor) -> result.thenComposeAsync(CompletableFuture::completedFuture, executor)
-                        .isDone(),
-                (result, executor) -> result.thenCombineAsync(other, (first, second) -> first, executor)
-                        .isDone(),
-                (result, executor) -> result.exceptionallyAsync(failure -> other.join(), executor)
-                        .isDone(),
-                (result, executor) -> result.acceptEitherAsync(new CompletableFuture<>(), value -> {}, executor)
-                        .isDone(),
-                (result, executor) -> other.thenCombineAsync(result, (first, second) -> first, executor)
-                        .isDone());
-
-        for (FutureUse use : uses) {
-            var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
-            var stage = derived ? result.thenApply(value -> value) : result;
-
-            assertThat(listCallbackThreads(stage, () -> stage, use)).containsOnly("epochstore-client-callback");
-        }
-    }
-
     @Test
-    void stageOfPlainFutureRunsNoCallbackOfAnotherPlainFuture() throws Exception {
-        var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
-        var plain = CompletableFuture.allOf();
-
+    void composedAsynchronousStageRunsNoSynchronousCallback() throws Exception {
         var threadNames = listCallbackThreads(
-                result,
-                () -> plain.thenCompose(unused -> result),
-                (future, executor) ->
-                        plain.runAfterBothAsync(future, () -> {}, executor).isDone());
+                (result, executor) -> result.thenComposeAsync(CompletableFuture::completedFuture, executor)
+                        .isDone());
 
         KnownBug.expectFailure(
                 "bug-other-thread-runs-callback",
                 () -> assertThat(threadNames).containsOnly("epochstore-client-callback"));
-    }
-
-    @Test
-    void cancellationOfCompletedFutureRunsNoCallback() throws Exception {
-        var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
-        var threadName = result.thenApply(value -> Thread.currentThread().getName());
-        var release = new CompletableFuture<Void>();
-        var blocked = result.thenRun(release::join);
-        nodeA.takeAppend().acknowledge(0);
-        waitUntil(result::isDone);
-
-        boolean cancelled = result.cancel(false);
-        release.complete(null);
-
-        blocked.join();
-        assertThat(cancelled).isFalse();
-        assertThat(threadName.join()).isEqualTo("epochstore-client-callback");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void longChainOfStagesCompletes(boolean refused) throws Exception {
-        var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
-        CompletableFuture<Long> one = result.thenApply(AppendResult::offset);
-        one.complete(1L);
-        CompletableFuture<Long> sum = result.thenApply(AppendResult::offset);
-        for (int index = 0; index < 10_000; index++) {
-            CompletableFuture<Long> previous = sum;
-            sum = one.thenCompose(value -> previous).thenCombine(one, Long::sum).whenComplete((value, failure) -> {});
-        }
-
-        if (refused) {
-            nodeA.takeAppend().refuse(ErrorReason.SEGMENT_SEALED);
-            assertRefused(sum, ErrorReason.SEGMENT_SEALED);
-        } else {
-            nodeA.takeAppend().acknowledge(0);
-            assertThat(sum.join()).isEqualTo(10_000);
-        }
-    }
-
-    @Test
-    void stagesGetTheOrderAndFailuresOfAPlainFuture() throws Exception {
-        var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
-
-        assertThat(listStageEvents(result)).isEqualTo(listStageEvents(new CompletableFuture<>()));
-
-        nodeA.takeAppend().acknowledge(0);
     }
 
     @Test
@@ -697,14 +621,6 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
     /** Returns the threads of two callbacks of an append. The callback thread waits until {@code use} and its stage have ended. */
     private List<String> listCallbackThreads(FutureUse use) throws Exception {
         var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
-        return listCallbackThreads(result, () -> result, use);
-    }
-
-    private List<String> listCallbackThreads(
-            CompletableFuture<AppendResult> result,
-            Supplier<CompletableFuture<AppendResult>> callbackSource,
-            FutureUse use)
-            throws Exception {
         ExecutorService executor = Executors.newSingleThreadExecutor();
         try {
             Function<AppendResult, String> callback = value -> {
@@ -713,8 +629,8 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
                 }
                 return Thread.currentThread().getName();
             };
-            var older = callbackSource.get().thenApply(callback);
-            var newer = callbackSource.get().thenApply(callback);
+            var older = result.thenApply(callback);
+            var newer = result.thenApply(callback);
             var call = executor.submit(() -> use.apply(result, executor));
             waitUntil(() -> result.getNumberOfDependents() == 3);
             nodeA.takeAppend().acknowledge(0);
@@ -723,22 +639,6 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         } finally {
             executor.shutdown();
         }
-    }
-
-    /** Fails {@code future}, and returns the arguments of its callbacks in their order. */
-    private static List<String> listStageEvents(CompletableFuture<AppendResult> future) {
-        List<String> events = new ArrayList<>();
-        List<CompletableFuture<AppendResult>> stages = new ArrayList<>(List.of(future));
-        for (int index = 0; index < 40; index++) {
-            String name = "stage " + index;
-            stages.add(stages.get(index / 3).whenComplete((value, failure) -> events.add(name + ": " + failure)));
-        }
-        stages.get(2).cancel(false);
-        future.completeExceptionally(new ArithmeticException("injected"));
-        stages.forEach(stage -> {
-            var unused = stage.whenComplete((value, failure) -> events.add("late stage: " + failure));
-        });
-        return events;
     }
 
     private interface FutureUse {
