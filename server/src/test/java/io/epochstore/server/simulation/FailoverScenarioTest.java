@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentWriter;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.Routing;
@@ -20,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -197,15 +200,24 @@ class FailoverScenarioTest {
                             .getAssignment()
                             .getContainers(containerId)
                             .getEpoch();
-                    // One PUT of the log is rejected, and at most one of the journal.
+                    // The log's PUTs are rejected until a takeover fences it, and at most one of the journal.
                     Set<Boolean> rejections = new HashSet<>();
+                    var isFenced = new AtomicBoolean();
+                    run.getCluster().getStore().addObserver(request -> {
+                        if (request.operation() == StoreRequest.Operation.CREATE
+                                && ChunkKey.parse(request.key()).orElse(null) instanceof FenceKey fence
+                                && fence.containerId() == containerId) {
+                            isFenced.set(true);
+                        }
+                    });
                     String rejectedKeys = "c%d/E%d/log/.*".formatted(containerId, epoch)
                             + (firstClaimFails ? "|c%d/E%d/journal/.*".formatted(containerId, epoch + 1) : "");
                     run.getCluster()
                             .getStore()
                             .setFaultInjector(request -> request.operation() == StoreRequest.Operation.CREATE
                                             && request.key().matches(rejectedKeys)
-                                            && rejections.add(request.key().contains("/log/"))
+                                            && (rejections.add(request.key().contains("/log/"))
+                                                    || (request.key().contains("/log/") && !isFenced.get()))
                                     ? new StoreFault.Fail(ObjectStoreException.Kind.REJECTED)
                                     : new StoreFault.None());
 
