@@ -14,6 +14,7 @@
 
 - **Cost.** If a table chunk is lost and no operation has followed a restore, bytes that were truncated or deleted between the backups can reappear. Their segment is reported as uncertain.
 - **Limit.** If a surviving row shows that some bytes died while their pack was live for other segments, they stay dead, since a deletion leaves the same objects.
+- **Open.** Since the fix of the regression below, seed 391 of 1,000 takes the bytes of a stored pack for truncated, and reports their segment as uncertain. It was not traced.
 - **Regression.** The first version ignored such a row if a lost one might have replaced it. An independent model tester of the fix showed that one lost table chunk then restored
   long-deleted segments, even without a restore. A mark is now also ignored only after a restore, or if the latest epoch lacks both its record and its first slot.
 - **Tests.** `MixedBackupSimulationTest`, and `RestoredStoreRepairTest.lossOfTheNewestTableChunkRestoresNoDeletedSegmentOfALivePack`.

@@ -98,7 +98,10 @@ final class Disposal {
         boolean mayBeCollected = restorePoints.precedesRestore(key)
                 ? discardedChunks.isOfOnlyHistory(key)
                 : !isDead(key) || (mayBeRestored && rows.getGarbage().containsKey(key));
-        return mayBeCollected
+        // The record that published the output itself may be lost without a trace. A takeover then marks its intent.
+        boolean mayBePublished = !restorePoints.precedesRestore(key)
+                && (unpublishedIntents.contains(key) || journal.getState().isMarked(key));
+        return (mayBeCollected || mayBePublished)
                 && !discardedChunks.contains(key)
                 && tables.mayLackExtentAbove(segmentId, startOffset)
                 && !(key instanceof PackKey pack

@@ -541,6 +541,35 @@ class LostTailTest {
         });
     }
 
+    /** The last surviving record has the intent of the compaction, whose input is collected. */
+    @Test
+    void repairKeepsTheBytesOfACompactionWhosePublicationAndTablesAreLost() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            var uploadStarted = new CompletableFuture<Void>();
+            var uploadPermitted = new CompletableFuture<Void>();
+            cluster.store.setFaultInjector(
+                    request -> request.key().contains("/segment/") && uploadStarted.complete(null)
+                            ? new StoreFault.Hold(uploadPermitted)
+                            : new StoreFault.None());
+            var compaction = fixture.owner.container().compactNow();
+            cluster.await(uploadStarted);
+            long firstLostOffset = cluster.recoverVersion().getJournalEnd().offset();
+            uploadPermitted.complete(null);
+            cluster.await(compaction);
+            fixture.collectGarbage();
+            JournalKey end =
+                    crashOwner(cluster, fixture.owner, fixture.segmentId, 3).journalEnd();
+            loseSlots(cluster, end, (int) (end.offset() - firstLostOffset), 0);
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/progress/") || key.contains("/table/"));
+
+            fixture.repairOnce();
+
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
+        });
+    }
+
     /** Checkpoints "aaa" {@code checkpointCount} times, appends "bbb", and removes those records and the progress markers. */
     private static CrashedOwner loseRecordsOfCheckpoints(RepairTest.Fixture fixture, int checkpointCount) {
         RepairCluster cluster = fixture.cluster;
