@@ -59,7 +59,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Absent node hides a removed token | [Fixed](bug-absent-node-hides-denial.md) | Two denials suffice if no other node is reachable |
 | Another thread runs an append's callback | [Partly open](bug-other-thread-runs-callback.md) | Fixed for `join`, `get` and the simple asynchronous stages |
 | `connect` is denied during a slow handshake | [Fixed](bug-slow-handshake-denies-connect.md) | Silence no longer counts as a failure |
-| Concurrent uploads time out | [Fixed](bug-concurrent-uploads-time-out.md) | The link must carry one append of each within the timeout |
+| Concurrent uploads time out | [Fixed](bug-concurrent-uploads-time-out.md) | The link must carry one append of each within the timeout. It recurs after an upload of many small appends |
 | Paused input stream retains the bytes of others | [Fixed](bug-paused-stream-retains-memory.md) | |
 | Read on a slow link never delivers a byte | [Fixed](bug-receiving-connection-replaced.md) | A slow link from the owner to a relay was not run |
 | Dropped large packets stall appends | [Partly open](bug-dropped-large-packets-stall-appends.md) | Fixed for a path MTU below 2 KiB |
