@@ -91,7 +91,8 @@ class CommandEndToEndTest {
                                 .toByteArray(),
                         content))
                 .isEqualTo(-1);
-        for (String time : List.of("2020-01-01T00:00:00Z", "2020-01-01T00:00Z", "2020-01-01T00:00:00,5+01:00")) {
+        for (String time : List.of(
+                "2020-01-01T00:00:00Z", "2020-01-01T00:00Z", "2020-01-01T24:00:00Z", "2020-01-01T00:00:00,5+01:00")) {
             assertThat(runCommand("segment", "read", name, "--since", time, "--length", "3")
                             .getText())
                     .isEqualTo("012");

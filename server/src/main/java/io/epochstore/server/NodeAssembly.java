@@ -268,7 +268,7 @@ public final class NodeAssembly {
             implements ClusterAgent.LocalMember {
         @Override
         public boolean onTick(boolean peerSuspectsStore) {
-            host.onTick(ClusterAgent.TICK_INTERVAL);
+            host.onTick(ClusterAgent.TICK_INTERVAL, store.pollUploadFailure());
             clients.onTick();
             reads.onTick();
             StoreHealth previous = store.getHealth();

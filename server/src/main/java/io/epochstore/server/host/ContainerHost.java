@@ -94,7 +94,7 @@ public final class ContainerHost implements AutoCloseable {
     }
 
     /** Measures progress. Each call counts as {@code interval}, so that a pause of the process is no stall. */
-    public void onTick(Duration interval) {
+    public void onTick(Duration interval, boolean uploadFailed) {
         containerFactory.recordWallClock();
         boolean anyOpened = false;
         for (int containerId = 0; containerId < supervisors.size(); containerId++) {
@@ -106,7 +106,7 @@ public final class ContainerHost implements AutoCloseable {
             progressMeters
                     .get(containerId)
                     .recordCheckpoint(
-                            status.filter(ContainerStatus::checkpointOverdue).isPresent(), interval);
+                            status.filter(ContainerStatus::checkpointOverdue).isPresent(), uploadFailed, interval);
             if (status.isPresent()) {
                 anyOpened |= progressMeters
                         .get(containerId)

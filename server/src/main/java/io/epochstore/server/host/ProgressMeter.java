@@ -34,9 +34,13 @@ final class ProgressMeter {
         return firstOpen;
     }
 
-    /** Commits do not end this wait, since small appends may still fit while larger ones are refused or left unread. */
-    void recordCheckpoint(boolean overdue, Duration interval) {
-        checkpointWaitMillis = overdue ? checkpointWaitMillis + interval.toMillis() : 0;
+    /**
+     * Only a failed upload starts this wait, since a move makes a saturated store slower. Commits do not end it, since small
+     * appends may still fit while larger ones are refused or left unread.
+     */
+    void recordCheckpoint(boolean overdue, boolean uploadFailed, Duration interval) {
+        checkpointWaitMillis =
+                overdue && (uploadFailed || checkpointWaitMillis > 0) ? checkpointWaitMillis + interval.toMillis() : 0;
     }
 
     /** Records that another container has opened. Takeovers queue for memory, so that is progress for all of them. */

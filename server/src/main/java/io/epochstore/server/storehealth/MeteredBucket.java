@@ -16,18 +16,25 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Records the requests to one bucket in the node's metrics, and its failed reads. Thread-safe. */
+/** Records the requests to one bucket in the node's metrics, and its failed reads and uploads. Thread-safe. */
 final class MeteredBucket extends ForwardingObjectStore {
     private final StoreRequestMetrics createMetrics;
     private final StoreRequestMetrics readMetrics;
     private final StoreRequestMetrics deleteMetrics;
     private final StoreRequestMetrics listMetrics;
     private final FailedReadTracker failedReads;
+    private final Consumer<Throwable> onFailedUpload;
 
-    MeteredBucket(ObjectStore delegate, MeterRegistry registry, FailedReadTracker failedReads) {
+    MeteredBucket(
+            ObjectStore delegate,
+            MeterRegistry registry,
+            FailedReadTracker failedReads,
+            Consumer<Throwable> onFailedUpload) {
         super(delegate);
+        this.onFailedUpload = onFailedUpload;
         this.failedReads = failedReads;
         this.createMetrics = new StoreRequestMetrics(registry, "create");
         this.readMetrics = new StoreRequestMetrics(registry, "read");
@@ -37,12 +44,20 @@ final class MeteredBucket extends ForwardingObjectStore {
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        return createMetrics.measureRequest(() -> delegate.create(key, content));
+        try {
+            return createMetrics.measureRequest(() -> delegate.create(key, content));
+        } catch (ObjectStoreException failure) {
+            onFailedUpload.accept(failure);
+            throw failure;
+        }
     }
 
     @Override
     public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
-        return createMetrics.measureAsyncRequest(() -> delegate.createAsync(key, content, scheduler));
+        CompletableFuture<CreateResult> request =
+                createMetrics.measureAsyncRequest(() -> delegate.createAsync(key, content, scheduler));
+        Futures.addCallback(request, _ -> {}, onFailedUpload);
+        return request;
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Environment;
 import io.micrometer.core.instrument.Gauge;
@@ -15,6 +16,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -45,6 +48,7 @@ public final class StoreMonitor {
     private final HealthTracker storeHealth = new HealthTracker();
     private final HealthTracker logHealth = new HealthTracker();
     private final FailedReadTracker failedReads = new FailedReadTracker();
+    private final AtomicBoolean uploadFailed = new AtomicBoolean();
 
     private int gaugeCount;
 
@@ -56,12 +60,12 @@ public final class StoreMonitor {
             Environment environment,
             MeterRegistry registry) {
         this.registry = registry;
+        UnaryOperator<ObjectStore> addMetrics =
+                bucket -> new MeteredBucket(bucket, registry, failedReads, this::recordFailedUpload);
         this.buckets = new MonitoredBuckets(
                 cluster,
-                formatBuckets.stream()
-                        .map(bucket -> new MeteredBucket(bucket, registry, failedReads))
-                        .toList(),
-                new MeteredConnector(connector, registry, failedReads),
+                formatBuckets.stream().map(addMetrics).toList(),
+                new MeteredConnector(connector, addMetrics),
                 environment);
     }
 
@@ -93,6 +97,17 @@ public final class StoreMonitor {
     /** Returns, once, a chunk whose GET has failed and has not succeeded for several seconds, although its bucket answers. */
     public Optional<String> pollUnreadableKey() {
         return failedReads.pollKey(PARTIAL_STALL_TICKS);
+    }
+
+    /** Returns whether a PUT has failed, other than by throttling, since the previous call. */
+    public boolean pollUploadFailure() {
+        return uploadFailed.getAndSet(false);
+    }
+
+    private void recordFailedUpload(Throwable failure) {
+        if (failure instanceof ObjectStoreException error && error.getKind() != ObjectStoreException.Kind.THROTTLED) {
+            uploadFailed.set(true);
+        }
     }
 
     /**
@@ -150,16 +165,16 @@ public final class StoreMonitor {
         }
     }
 
-    private record MeteredConnector(BucketConnector delegate, MeterRegistry registry, FailedReadTracker failedReads)
+    private record MeteredConnector(BucketConnector delegate, UnaryOperator<ObjectStore> addMetrics)
             implements BucketConnector {
         @Override
         public ObjectStore openBucket(String uri) {
-            return new MeteredBucket(delegate.openBucket(uri), registry, failedReads);
+            return addMetrics.apply(delegate.openBucket(uri));
         }
 
         @Override
         public ObjectStore openCheckedBucket(AddedBucket entry) {
-            return new MeteredBucket(delegate.openCheckedBucket(entry), registry, failedReads);
+            return addMetrics.apply(delegate.openCheckedBucket(entry));
         }
     }
 

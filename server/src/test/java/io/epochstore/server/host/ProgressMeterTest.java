@@ -24,13 +24,19 @@ class ProgressMeterTest {
     @Test
     void commitDoesNotEndTheWaitForAnOverdueCheckpoint() {
         for (long logOffset = 1; logOffset <= 3; logOffset++) {
-            meter.recordCheckpoint(true, INTERVAL);
+            meter.recordCheckpoint(true, logOffset == 1, INTERVAL);
             meter.recordServing(new TakeoverHint(1, 0, logOffset), false, INTERVAL);
         }
         assertThat(meter.getCheckpointWaitMillis()).isEqualTo(3_000);
         assertThat(meter.getWaitMillis()).isZero();
 
-        meter.recordCheckpoint(false, INTERVAL);
+        meter.recordCheckpoint(false, true, INTERVAL);
+        assertThat(meter.getCheckpointWaitMillis()).isZero();
+    }
+
+    @Test
+    void slowCheckpointWithoutAFailedUploadIsNoWait() {
+        meter.recordCheckpoint(true, false, INTERVAL);
         assertThat(meter.getCheckpointWaitMillis()).isZero();
     }
 
