@@ -1,13 +1,9 @@
-# Appends stall if the path to their owner drops large packets (partly open)
+# Appends stall if the path to their owner drops large packets (open)
 
 - **Found by** an independent model tester of the clients.
 - **Symptom.** Plaintext appends to one node were still pending after 45 s, and no other node forwarded them. With TLS, they were forwarded within 5 s.
-- **Cause.** The small ping on a new connection succeeded, so `OwnerPath` only ever replaced the stalled connection.
-- **Fix.** After a stall, that ping has 2 KiB of padding, which the node returns. In the same case on real nodes, the longest append took about 5 s.
-  The ping through a relay stays small, since it shares a connection with the route watch.
-- **Failed attempt.** With 9 KiB in every probe, a client on 100 kbit/s missed the probe's timeout after a connection reset, and reported a healthy node, which lost its containers.
-- **Still open.** A path that carries the padding, and drops only larger jumbo frames.
-- **Cost.** One optional field in `PingRequest` and in `PingResponse`. With an older node, only the direction of the request is checked.
-  After a stall, a plaintext probe needs about as much bandwidth as a TLS handshake.
-- **Tests.** `OwnerPathTest.forwardsCallsIfThePathToTheOwnerDropsLargePackets` and `ProtocolTest.pingReturnsItsPadding`.
-  `forwardsCallsIfThePathToTheOwnerDropsOnlyJumboFrames` is an expected failure.
+- **Cause,** from the code. The small ping on a new connection succeeds, so `OwnerPath` only ever replaces the stalled connection.
+- **Tried.** Padding the ping and its response. With 9 KiB in every probe (810246cd), a client on 100 kbit/s missed the probe's timeout, and reported a healthy node.
+  With 2 KiB, and only after a stall (ea6b4d07), the appends were forwarded within about 5 s. But an independent model tester's client on 200 to 500 kbit/s
+  then got healthy nodes excluded in 5 of 9 runs, against none before. Both were undone. Reporting a node only after a failed small probe is untried.
+- **Test.** `OwnerPathTest.forwardsCallsIfThePathToTheOwnerDropsLargePackets`, an expected failure.

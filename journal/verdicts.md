@@ -62,7 +62,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Concurrent uploads time out | [Fixed](bug-concurrent-uploads-time-out.md) | The link must carry one append of each within the timeout. It recurs after an upload of many small appends |
 | Paused input stream retains the bytes of others | [Fixed](bug-paused-stream-retains-memory.md) | |
 | Read on a slow link never delivers a byte | [Fixed](bug-receiving-connection-replaced.md) | A slow link from the owner to a relay was not run |
-| Dropped large packets stall appends | [Partly open](bug-dropped-large-packets-stall-appends.md) | Fixed for a path MTU below 2 KiB |
+| Dropped large packets stall appends | [Open](bug-dropped-large-packets-stall-appends.md) | A fix got healthy nodes excluded, and was undone |
 | A move fails a delayed create | [Fixed](bug-move-fails-create.md) | A handoff transfers the deletions, and the client still receives the previous owner's reply |
 | `flush` and `close` deadlock under a callback's lock | [Fixed](bug-flush-waits-for-callbacks.md) | They detect the deadlock, and then wait only for durability. A callback's [`join` of `allOf`](bug-composed-join-deadlocks.md) stays open |
 | Unavailable container blocks a client's other large appends | [Open](bug-oversized-append-blocks-others.md) | A fix broke the memory bound, and was undone |

@@ -66,9 +66,6 @@ final class OwnerPath {
     private int unwatchedPeerIndex;
     private boolean callFailed;
 
-    /** Whether a direct connection has stalled since the last successful direct probe, as it does if large packets are dropped. */
-    private boolean directPathStalled;
-
     /** Why the last direct probe failed, or null if it did not. */
     private @Nullable Cause cause;
 
@@ -173,15 +170,8 @@ final class OwnerPath {
     }
 
     private void probeOwner() {
-        if (directProbe.isPending()) {
-            return;
-        }
-        directPathStalled |= relay == null && monitors.values().stream().anyMatch(ConnectionMonitor::isStalled);
-        CallTarget target = CallTarget.ofNode(address, Connection.PROBE_INDEX);
-        if (directPathStalled) {
-            directProbe.sendPaddedPing(target, this::onDirectProbeResult);
-        } else {
-            directProbe.sendPing(target, this::onDirectProbeResult);
+        if (!directProbe.isPending()) {
+            directProbe.sendPing(CallTarget.ofNode(address, Connection.PROBE_INDEX), this::onDirectProbeResult);
         }
     }
 
@@ -193,7 +183,6 @@ final class OwnerPath {
             dispatcher.resetConnection(new Connection(address, Connection.PROBE_INDEX));
         }
         if (ProbeCall.isAccepted(code)) {
-            directPathStalled = false;
             // A denial by the relay, or from before the owner learned the credentials, does not recur.
             resolveDenials(/* permanent= */ relay == null && cause == null);
             cause = null;

@@ -18,7 +18,6 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ListSegmentsRequest;
 import io.epochstore.protocol.v1.OpenWriterItem;
 import io.epochstore.protocol.v1.OpenWriterRequest;
-import io.epochstore.protocol.v1.PingRequest;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
@@ -87,15 +86,6 @@ class ProtocolTest {
 
             assertThat(pingCount).isGreaterThanOrEqualTo(2);
         }
-    }
-
-    @Test
-    void pingReturnsItsPadding() throws Exception {
-        ByteString padding = ByteString.copyFrom(new byte[9 << 10]);
-
-        assertThat(segments.ping(PingRequest.newBuilder().setPadding(padding).build())
-                        .getPadding())
-                .isEqualTo(padding);
     }
 
     @Test

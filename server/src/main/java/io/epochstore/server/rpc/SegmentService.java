@@ -200,9 +200,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void ping(PingRequest request, StreamObserver<PingResponse> responses) {
-        completeCall(
-                responses,
-                PingResponse.newBuilder().setPadding(request.getPadding()).build());
+        completeCall(responses, PingResponse.getDefaultInstance());
     }
 
     @Override
