@@ -7,7 +7,7 @@ package io.epochstore.core.api;
  * @param collectedChunks the deletions that the store has confirmed in this epoch
  * @param unreferencedPackBytes the truncated, deleted or compacted extents in packs that other extents keep
  * @param markingPending whether truncated or deleted segments await marking
- * @param retentionPaused whether an operator, a clock disagreement or a damaged pause record has paused retention
+ * @param retentionPaused whether an operator, a clock disagreement, a damaged pause record or an outage of the log buckets has paused retention
  */
 public record GcStatus(
         long garbageChunks,

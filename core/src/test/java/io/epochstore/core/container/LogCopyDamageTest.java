@@ -16,6 +16,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
@@ -384,6 +385,33 @@ class LogCopyDamageTest {
 
             String text = cluster.readAll(cluster.openContainer("next"), writer);
             assertThat(text).startsWith("one");
+        });
+    }
+
+    @Test
+    void ownerKeepsItsLogWhileItsPutReachesARetiredBucket() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 1);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.await(owner.checkpointNow());
+            cluster.append(owner, writer.newAppend(1, "one"));
+            buckets.loseBucket(1);
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+            cluster.injectFault(
+                    request -> request.key().endsWith(".b1") || request.key().contains("/pack/"), TRANSIENT_FAILURE);
+            CompletableFuture<Long> pending = cluster.startAppend(owner, writer.newAppend(2, "two"));
+            cluster.sleepMillis(1000);
+            buckets.replaceLostBucket();
+            cluster.sleepMillis(200_000);
+
+            cluster.clearFaults();
+            cluster.sleepMillis(200_000);
+            cluster.assertFailedWith(owner, CorruptObjectException.class);
+            cluster.repairContainer(buckets);
+
+            assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
+            assertThat(pending.state()).isNotEqualTo(Future.State.SUCCESS);
         });
     }
 

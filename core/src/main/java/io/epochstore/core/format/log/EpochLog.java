@@ -271,9 +271,11 @@ public final class EpochLog implements AutoCloseable {
         if (!isPending(copy)) {
             return;
         }
+        // A retired bucket refuses a PUT by reporting an object that no GET finds.
+        boolean refused = cause instanceof ObjectStoreException
+                || store.buckets().getRecord().isRetired(copy.bucket());
         if (cause instanceof FencedException
-                || (pending.refusingBuckets.size() >= majority
-                        && (!(cause instanceof ObjectStoreException) || source.prepareForFailure()))) {
+                || (pending.refusingBuckets.size() >= majority && (!refused || source.prepareForFailure()))) {
             failLog(cause);
         } else {
             executor.schedule(REFUSED_COPY_RETRY_DELAY, () -> {
