@@ -1,4 +1,4 @@
-# After a restore, `repair` dropped segments and bytes that a stored chunk held
+# After a restore, `repair` dropped segments and bytes that a stored chunk held (partly open)
 
 - **Found by** an independent model tester, who saw once that two segments were absent until a second repair. That store was not kept. A simulation that mixes two backups
   by object then showed the symptom in 11 of 400 seeds, and missing bytes in 34 more.
@@ -18,3 +18,4 @@
 - **Regression.** The first version ignored such a row if a lost one might have replaced it. An independent model tester of the fix showed that one lost table chunk then restored
   long-deleted segments, even without a restore. A mark is now also ignored only after a restore, or if the latest epoch lacks both its record and its first slot.
 - **Tests.** `MixedBackupSimulationTest`, and `RestoredStoreRepairTest.lossOfTheNewestTableChunkRestoresNoDeletedSegmentOfALivePack`.
+  `repairKeepsEveryStoredByteOfTheOlderBackup` is an expected failure for seed 391, and for [seed 980](bug-repair-ignores-discarded-compaction.md).

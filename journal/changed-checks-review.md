@@ -20,3 +20,25 @@ A model that wrote none of the changes read each removed or changed line of the 
 
 Each of these fails with its fix removed: `WrongClockTest.stepThatAllClocksShareExpiresNothingOnNodeThatHadNoContainer`, `ClockStepTest`,
 `LifecycleTest.pendingClaimHoldsNoTakeoverAdmission`, `TailTest.replayOfShortSegmentsDoesNotStarveALiveSubscription` and `SubscriptionBufferTest`.
+
+## From 01a06dec to 929e7063
+
+A model that wrote none of these changes read them in the same way, without running the mutants or the models. No simulated client or invariant changed.
+
+| Change | Verdict |
+|---|---|
+| `restored_chunks.pml` drops unpublished chunks also without the journal | **Looser.** It assumes that the next epoch record marks a pending intent. Only mutants reached that branch before; the new repair before an acceptance does too |
+| `singleServerMinioIsReportedAsUnsafe`, an expected failure, was deleted | **Not equivalent.** MinIO stays accepted. `MinioWriteBarrierTest` checks the second PUT, but no test in the repository cuts the power |
+| `prefetched-log-end` also scans the log before the fences | **Easier to catch:** the mutant now removes two orderings, as the model's does |
+| `retired-chunk-referenced` was added, survived, and was replaced by `retired-chunks-ignored` | **Easier to catch.** The repair's second check corrects the first mutant, so no test shows that its first pass copies those chunks |
+| `idleNodeVerifiesHealthyStoreWithOneProbeObject` expects `REACHABLE` before `VERIFIED` | Looser in time, rightly: the old sequence [required a bug](bug-new-node-verifies-silent-bucket.md) |
+| `ReopenedContainerTest` also rejects the checkpoint, and `ownerReopensWithoutZooKeeper` every log PUT | As strict: the same assertions. One rejected PUT no longer ends an epoch, which `LogCopyDamageTest` covers |
+| `ClockStepTest` waits one maximum age before its append | As strict: the history from the join would otherwise hide a missing tick |
+| `QueryLimiterTest` calls `startListing`, and `BucketSafetyTest` `startSettingsChecks` | As strict: the same assertions on the product's new entry points |
+| Expected failures moved to harder cases in `TailTest`, `LostTailTest`, `LostMetadataRepairTest` and `RestoredStoreRepairTest` | Stricter: each earlier case is a plain test |
+| `TestCluster.repairContainer` uses the routed store | Stricter: a retirement now affects it, as in the command |
+| `handoff.pml`, `lost_chunk_bucket.pml`, `used_epoch.pml` | Stricter: more behaviors under the same assertions |
+| `CommandEndToEndTest`, `repairRecoversTheSurvivingCopiesAfterTheLossOfTwoLogBuckets` | Stricter: more cases |
+| `SimulatedBuckets`, `SilencingProxy`, `RawConnection`, `RepairCluster`, `TestNode`, `NodeCallTest`, the server's `TestCluster`, `collect-restored-journal` | As strict: new parameters with the old defaults, or extracted methods |
+
+The new `lossOfTheNewestTableChunkRestoresNoDeletedSegmentOfALivePack` may be weak: a similar set-up restored no segment even after the loss of all table chunks.

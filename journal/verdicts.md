@@ -1,6 +1,6 @@
 # Verdicts on the recorded bugs
 
-One verdict for each fault, limit and gap that the journal, the documents and the history recorded at commit dd8c34d9. A model wrote the table
+One verdict for each fault, limit and gap that the journal, the documents and the history recorded at commit dd8c34d9, and for later finds. A model wrote the table
 from the bug files, the tests and the commits; "reproduced in a test" refers to the linked expected failure. "Not tried" means that no attempt to reproduce or fix the entry is
 recorded since that commit. A missing feature or a missed speed target is no bug.
 
@@ -25,10 +25,20 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Retention continues after an acknowledged pause | [Fixed](bug-truncation-after-pause.md) | |
 | Older resumption supersedes a retention pause | No bug in a release | It takes a pause by a build that writes only to ZooKeeper. Every release, from 0.1.0 on, merges the stored update count at its start and before each update, and then stores the pause. [A superseded pause fails](bug-truncation-after-pause.md) |
 | Two equally wrong clocks | [Partly open](bug-shared-clock-error.md) | Open for a node that starts after the step and reaches no member |
+| A power loss of MinIO loses acknowledged appends | [Fixed](bug-minio-power-loss.md) | On ext4, unless a proxy hides MinIO |
+| A backup around a checkpoint lacks earlier appends | [Open](bug-restore-discards-epoch-silently.md) | Reproduced. No restore can detect it |
+| `repair` marks the output of a published compaction | [Fixed](bug-repair-marks-published-compaction.md) | |
+| A lost table chunk hides the chunks of a retired bucket | [Open](bug-lost-table-hides-retired-chunks.md) | Reproduced; no fix tried |
+| After a restore, a compaction deletes the only copy | [Open](bug-audit-deletes-earlier-epoch-copy.md) | Not tried |
+| A restore misses distant discarded epochs in a large bucket | [Open](bug-restore-replays-discarded-log.md) | Not tried |
 | **Wrong answers** | | |
 | Stale read after two wrong 404s | [Fixed](bug-next-epoch-probed-by-one-key.md) | It now takes three wrong responses, for two keys |
 | Other probes of the next epoch trust one GET | [Fixed](bug-next-epoch-probed-by-one-key.md) | |
-| `repair` restores a deleted segment | [Fixed](bug-repair-restores-deleted-segment.md) | |
+| `repair` restores a deleted segment | Partly open | [Fixed](bug-repair-restores-deleted-segment.md), [unless every row that shows the deletion is lost](bug-lost-table-restores-deleted-segment.md) |
+| A half-closed `Subscribe` call ends without data | [Fixed](bug-half-closed-subscribe-ends-early.md) | |
+| A listing omits a container after a failed page | [Fixed](bug-listing-continues-after-failure.md) | |
+| `container collect` succeeds while a log bucket keeps garbage | [Fixed](bug-collect-skips-unreachable-log-bucket.md) | |
+| False statements in the documents | Documents corrected | [A rule for resends](bug-api-steps-omit-resend-rule.md), and [minor ones](bug-minor-false-statements.md). Only `--since` changed in the system |
 | Old resend with another payload succeeds | [Open](bug-expired-resend-not-compared.md) | Reproduced |
 | Refusal of a call that applied | [Fixed](bug-refusal-of-applied-call.md) | |
 | Lookup by time skips appends | [Fixed](bug-late-commit-dated-early.md) | |
@@ -43,12 +53,20 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Heap with all budgets full | Not reproduced | A real node with the default memory, whose checkpoints failed, was sent three logs of 1.5 million appends to inherit, 224,000 subscriptions, 600 idle connections, 102,400 writers, and both tiny and 16 MiB appends. In that one run it charged 842 MB to appends, 94 to takeovers, 69 to calls and 32 to anonymous clients at once, and recovered. Table merges did not fill their share, and a log of 3.8 million appends could not be moved to it within 90 s. Its shares still do not cover the largest overdraft. [One table merge](bug-many-names-exhaust-heap.md) that exhausted it is fixed |
 | Takeovers wait for memory without a bound | [Partly open](bug-takeover-waits-for-memory.md) | Fixed for logs that fit a reserve, also behind a takeover whose PUTs fail. Reproduced in a test for larger ones |
 | Failing checkpoints hold the recovery budget | [Partly open](bug-stalled-checkpoints-hold-recovery-memory.md) | Fixed for the inherited log of one container. Reproduced in a test for two |
-| Failing GETs of one container stop the compaction of others | [Fixed](bug-failing-gets-hold-compaction-memory.md) | Its batches release their memory, and none starts until its prefix answers |
+| Failing GETs of one container stop the compaction of others | [Fixed](bug-failing-gets-hold-compaction-memory.md) | Its batches release their memory, and none starts until its prefix answers. Failing uploads are not covered |
 | The takeover reserve opened one container every 3 s | [Fixed](bug-admissions-postpone-reserve.md) | |
 | Surviving 0.1.0 process blocks containers | [Fixed](bug-old-node-blocks-containers.md) | |
 | Calls exceed 30 s after a restart of all nodes | [Partly open](bug-restart-delays-add-up.md) | Each paused node costs 7 s instead of 12 s. The slow calls after successive crashes spanned two restarts of all nodes |
 | One damaged table block stops all mutations of a container | [Open](bug-damaged-block-stops-mutations.md) | Appending without the counters only postponed it, and is unsafe |
 | Node that alone gets wrong reads keeps its containers | [Fixed](bug-node-with-wrong-reads-keeps-container.md) | |
+| Node that alone cannot checkpoint keeps its containers | [Fixed](bug-failing-checkpoints-keep-container.md) | If its uploads fail, and are not only slow |
+| Node whose chunk GETs alone time out is excluded late | [Partly open](bug-timed-out-reads-delay-exclusion.md) | An outage of another bucket no longer prevents the exclusion |
+| Node that starts during a bucket outage fails the others over | [Fixed](bug-new-node-verifies-silent-bucket.md) | |
+| A trial move ends on a second faulty node | [Open](bug-trial-ends-on-second-faulty-node.md) | Reproduced; no fix built |
+| Without ZooKeeper, a failed claim blocks the reopening | [Open](bug-own-claim-blocks-reopening.md) | Reproduced; no fix built |
+| A new log bucket that the nodes cannot use stops the containers | [Open](bug-unusable-new-log-bucket.md) | Reproduced; no fix tried |
+| A client on a saturated uplink gets healthy nodes excluded | [Open](bug-slow-uplink-excludes-node.md) | Reproduced on real nodes, without a test; no fix tried |
+| The eviction of a call closes its connection | [Fixed](bug-eviction-closes-connection.md) | |
 | Temporary 404s fail reads and end a starting node | Fixed | For [the start](bug-starting-node-exits.md) and for [requests](bug-wrong-404s-fail-reads.md) |
 | Bucket outage stops containers and their takeovers | Partly open | [Fixed](bug-epoch-probes-wait-for-other-buckets.md) for containers with nothing in it, otherwise [open](bug-bucket-outage-stops-takeovers.md) |
 | No failover during a bucket fault | [Fixed](bug-no-failover-during-bucket-outage.md) | |
@@ -59,7 +77,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Absent node hides a removed token | [Fixed](bug-absent-node-hides-denial.md) | Two denials suffice if no other node is reachable |
 | Another thread runs an append's callback | [Partly open](bug-other-thread-runs-callback.md) | Fixed for `join`, `get` and the simple asynchronous stages |
 | `connect` is denied during a slow handshake | [Fixed](bug-slow-handshake-denies-connect.md) | Silence no longer counts as a failure |
-| Concurrent uploads time out | [Fixed](bug-concurrent-uploads-time-out.md) | The link must carry one append of each within the timeout. It recurs after an upload of many small appends |
+| Concurrent uploads time out | [Partly open](bug-concurrent-uploads-time-out.md) | Reproduced in a test after an upload of many small appends. The link must carry one append of each within the timeout |
 | Paused input stream retains the bytes of others | [Fixed](bug-paused-stream-retains-memory.md) | |
 | Read on a slow link never delivers a byte | [Fixed](bug-receiving-connection-replaced.md) | A slow link from the owner to a relay was not run |
 | Dropped large packets stall appends | [Open](bug-dropped-large-packets-stall-appends.md) | A fix got healthy nodes excluded, and was undone |
@@ -73,9 +91,9 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Move of a hot container stalls appends for 7 s | No bug | A missed latency target, within the bound of 30 s. Not traced |
 | One append of 51 s on an overloaded machine | Open | Not tried |
 | Many silent addresses delay a client's reconnection | [Fixed](bug-silent-addresses-delay-reconnection.md) | |
-| After a restore, two segments were absent until a second repair | [Fixed](bug-repair-drops-restored-bytes.md) | A simulation showed five causes of that symptom. The original store was not kept |
+| After a restore, two segments were absent until a second repair | [Partly open](bug-repair-drops-restored-bytes.md) | A simulation showed five causes of that symptom, which are fixed. Its seeds 391 and 980 still fail. The original store was not kept |
 | `repair` recreates a segment of a discarded history | [Fixed](bug-repair-recreates-discarded-segment.md) | |
-| 40,000 concurrent reads exclude each node in turn | Open | Not reproduced in two runs with three real nodes and 256 containers, which shared six cores with the store and the clients. One excluded no node during the reads. In the other, with builds on the same cores, one node was excluded as unusable and one was failed over as silent. Only appends, not reads, protect a reported node whose heartbeats are late |
+| 40,000 concurrent reads exclude each node in turn | [Open](bug-saturated-node-is-failed-over.md) | Reproduced on real nodes and in a test. One attempt failed |
 | SIGTERM drains of 256 containers time out | No bug | On the same cluster with no idle CPU, one of four drains reached the documented limit of 25 s. Without load, a drain took 5 s |
 | Relay keeps a silent connection to the owner | [Fixed](bug-relay-keeps-silent-connection.md) | |
 | Forwarded append on a slow link fails its keepalive | [Fixed](bug-slow-append-fails-keepalive.md) | A regression of the previous fix |
@@ -91,28 +109,28 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Transfers on a saturated link evict each other | [Partly open](bug-slow-transfers-evict-each-other.md) | Fixed for reads, and for appends on the frame transport |
 | One principal can delay all others | [Open](bug-principal-delays-others.md) | Reproduced in a test; no fix tried, except for [replays](bug-slow-replay-blocks-other-clients.md) |
 | Slow catch-ups exclude later ones | [Partly open](bug-slow-catch-ups-keep-permits.md) | Their turns shorten as more of them wait, but from about 1,000 the wait can exceed 30 s. Reproduced in a test |
-| Reads that saturate the CPU get a node failed over | [Open](bug-saturated-node-is-failed-over.md) | Reproduced on real nodes and in a test. One attempt failed |
 | Listings of a damaged container exhaust the calls budget | [Fixed](bug-damaged-container-holds-calls-budget.md) | A page is charged only once its container serves |
 | One replay starves another | [Fixed](bug-replay-starves-other-replays.md) | Waiting replays get a reservation in rotation, and paused live subscriptions a third buffer |
 | Existing znodes keep their open ACLs | [Fixed](bug-existing-znodes-stay-open.md) | |
 | **Leaks and other promises** | | |
 | Fenced owner's table chunk leaked in one simulation | Open | Not tried; its seed belongs to an earlier build |
 | Some orphans stay for days | No bug | The audit's rotation deletes them, as documented |
+| Failing listings of one bucket stop the audit of all | [Fixed](bug-failing-listing-stops-audit.md) | |
 | Permanent objects grow with each epoch | No bug | They fence earlier owners, and their growth is documented |
 | Writer rows and empty segments stay | No bug | They last until their removal or deletion. Expiry is a missing feature |
 | Suspect interval rows are never removed | [Open](bug-suspect-intervals-stay.md) | Reproduced in a test. [Most takeovers now add one](bug-late-commit-dated-early.md) |
 | Removed bytes stay in a partly truncated, quarantined or locked object | No bug | Documented: collection deletes whole objects |
-| A node overtakes `repair --object` with the next journal key | [Fixed](bug-node-overtakes-repair.md) | |
+| A node overtakes `repair --object` with the next journal key | [Partly open](bug-node-overtakes-repair.md) | Open, without a test, if a contender has already sealed the slot, and for a log chunk |
 | `repair` ignores an unreferenced copy after a restore | [Fixed](bug-repair-ignores-unreferenced-copies.md) | |
 | A backup that overlapped `bucket add` or `replace` could not be restored | [Fixed](bug-bucket-change-during-backup.md) | |
 | The loss of an added chunk bucket had no recovery | [Fixed](bug-lost-chunk-bucket.md) | |
 | A chunk bucket that has lost only its identity must be restored or given up whole | [Fixed](bug-chunk-bucket-without-identity.md) | `repair` copies its intact chunks after the retirement |
 | An added bucket's endpoint could not change | [Open](bug-added-bucket-endpoint-change.md) | A fix lost data, and was undone |
-| A renewal away from a failing bucket could block all requests | [Fixed](bug-renewal-races-with-journal-outage.md) | |
+| A renewal away from a failing bucket could block all requests | [Partly open](bug-renewal-races-with-journal-outage.md) | Open, without a test, for the renewal of a full journal |
 | Retention kept owners in a lost log bucket | [Fixed](bug-retention-writes-to-lost-log-bucket.md) | A truncation in the first seconds of the outage still causes a repair |
 | A corrupt log chunk on MinIO is taken for an outage | [Fixed](bug-unreadable-object-taken-for-outage.md) | |
 | An owner that left a lost log bucket discarded the last copy of its log | [Fixed](bug-renewal-discards-lost-log.md) | |
-| A 403 from the only log bucket discards the owner's copy of the log | [Fixed](bug-rejected-log-put-discards-log.md) | So is a failover during that bucket's outage |
+| A 403 from the only log bucket discards the owner's copy of the log | [Fixed](bug-rejected-log-put-discards-log.md) | So is a failover during that bucket's outage, unless the owner moves before its checkpoint |
 | A restore of one bucket drops a whole epoch | [Fixed](bug-restore-drops-collected-epoch.md) | [Unless](bug-restore-discards-epoch-silently.md) its journal was partly copied, or none of its chunks survives |
 | After a restore, the audit deletes an earlier epoch's only copy | [Fixed](bug-audit-deletes-earlier-epoch-copy.md) | |
 | `repair` restores discarded bytes after the loss of a table chunk | [Partly open](bug-repair-restores-discarded-bytes.md) | Open if the last records of the restored journal are lost too, where no rule can be right |

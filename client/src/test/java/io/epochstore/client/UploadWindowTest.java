@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.knownbug.KnownBug;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.stream.Stream;
@@ -36,8 +37,29 @@ class UploadWindowTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 50, 300})
     void noAppendOfConcurrentUploadsWaitsForItsTimeout(int uploadCount) {
-        record SentAppend(int uploadIndex, long submissionMillis) {}
+        assertNoAppendTimesOut(new SharedUploadWindow(), uploadCount);
+    }
+
+    @Test
+    void noAppendOfConcurrentUploadsWaitsForItsTimeoutAfterAnUploadOfSmallAppends() {
         var sharedWindow = new SharedUploadWindow();
+        var earlier = sharedWindow.addUpload();
+        int unacknowledgedCount = 0;
+        for (int index = 0; index < 20_000; index++) {
+            while (earlier.hasRoom()) {
+                earlier.setUnacknowledgedCount(++unacknowledgedCount);
+            }
+            earlier.recordAcknowledgement(/* late= */ false);
+            earlier.setUnacknowledgedCount(--unacknowledgedCount);
+        }
+        earlier.setUnacknowledgedCount(0);
+
+        KnownBug.expectFailure(
+                "bug-concurrent-uploads-time-out", () -> assertNoAppendTimesOut(sharedWindow, /* uploadCount= */ 50));
+    }
+
+    private static void assertNoAppendTimesOut(SharedUploadWindow sharedWindow, int uploadCount) {
+        record SentAppend(int uploadIndex, long submissionMillis) {}
         var uploads =
                 Stream.generate(sharedWindow::addUpload).limit(uploadCount).toList();
         int[] unacknowledgedCounts = new int[uploadCount];

@@ -16,6 +16,7 @@ import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -215,6 +216,45 @@ class LostChunkBucketTest {
                     .isEqualTo(losesJournal);
             assertThat(runFsck(cluster, buckets).problems()).isEmpty();
         });
+    }
+
+    @Test
+    void repairCopiesThePacksOfARetiredBucketWhoseRowsAreLost() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    SimulatedBuckets buckets = cluster.useBuckets(1, 1);
+                    buckets.addChunkBucket();
+                    Container owner = openWithJournalIn(cluster, bucket -> bucket != 2);
+                    Writer writer = cluster.createSegment(owner, "a");
+                    int appendCount = 0;
+                    List<String> tableKeys;
+                    do {
+                        cluster.append(owner, writer.newAppend(++appendCount, "x"));
+                        cluster.await(owner.collectNow());
+                        cluster.sleepMillis(1000);
+                        tableKeys = cluster.createInspector().getVersion().journal().tables().stream()
+                                .map(table -> table.key().format())
+                                .toList();
+                        assertThat(appendCount).isLessThan(100);
+                    } while (tableKeys.stream().anyMatch(key -> key.endsWith(".b2"))
+                            || cluster.findKeys("/pack/").stream().noneMatch(key -> key.endsWith(".b2")));
+                    owner.close();
+                    tableKeys.forEach(cluster.getObjects()::remove);
+                    buckets.retireLostChunkBucket(2);
+
+                    cluster.repairContainer(buckets);
+
+                    Container next = cluster.openContainer("next");
+                    CompletableFuture<String> read =
+                            cluster.environment.scheduler().fork("read", () -> cluster.readAll(next, writer));
+                    cluster.sleepMillis(30_000);
+                    String expectedText = "x".repeat(appendCount);
+                    KnownBug.expectFailure(
+                            "bug-lost-table-hides-retired-chunks",
+                            () -> assertThat(read).isCompletedWithValue(expectedText));
+                });
     }
 
     @Test

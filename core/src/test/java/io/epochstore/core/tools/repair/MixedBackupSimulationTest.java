@@ -24,6 +24,7 @@ import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.knownbug.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Restores a seeded mixture of two backups of one history, as if two buckets differed in age, and repairs it twice.
@@ -51,11 +53,26 @@ class MixedBackupSimulationTest {
                 seed, new RepairCluster.Layout(1, 0), cluster -> new Scenario(cluster, seed).checkRestore());
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {391, 980})
+    void repairKeepsEveryStoredByteOfTheOlderBackup(long seed) {
+        RepairCluster.runScenario(seed, new RepairCluster.Layout(1, 0), cluster -> {
+            var scenario = new Scenario(cluster, seed);
+            scenario.restoreAndRepair();
+            Map<Long, RangeSet<Long>> readable = scenario.checkContents();
+
+            KnownBug.expectFailure(
+                    "bug-repair-drops-restored-bytes", () -> scenario.assertStoredBytesReadable(readable));
+        });
+    }
+
     private static final class Scenario {
         private final RepairCluster cluster;
         private final long seed;
         private final SplittableRandom random;
         private final Map<Long, String> contents = new TreeMap<>();
+        private Map<Long, String> olderContents = Map.of();
+        private List<ChunkExtent> storedExtents = List.of();
         private RepairCluster.Node owner;
         private int operationCount;
         private String description = "";
@@ -68,31 +85,10 @@ class MixedBackupSimulationTest {
         }
 
         void checkRestore() {
-            appendToSegments(3);
-            cluster.await(owner.container().checkpointNow());
-            if (random.nextBoolean()) {
-                appendToSegments(1);
-            }
-            cluster.sleepMillis(1000);
-            Map<String, byte[]> older = new TreeMap<>(cluster.getObjects());
-            Map<Long, String> olderContents = Map.copyOf(contents);
-            int lastEpoch = random.nextInt(1, 5);
-            cluster.hasOneHistory = lastEpoch > 2;
-            continueHistory(lastEpoch);
-            mixBackups(older, new TreeMap<>(cluster.getObjects()));
-            List<ChunkExtent> storedExtents = listStoredExtents();
-            description = "seed " + seed + ", objects " + cluster.getObjects().keySet();
-
-            acceptAndRepair(lastEpoch);
+            restoreAndRepair();
 
             Map<Long, RangeSet<Long>> readable = checkContents();
-            for (ChunkExtent extent : storedExtents) {
-                long endOffset = Math.min(
-                        olderContents.getOrDefault(extent.segmentId(), "").length(), extent.getEndOffset());
-                if (extent.startOffset() < endOffset) {
-                    assertReadable(readable, extent.segmentId(), Range.closedOpen(extent.startOffset(), endOffset));
-                }
-            }
+            assertStoredBytesReadable(readable);
             assertThat(listSegments())
                     .as("empty segments of the discarded history in %s", description)
                     .noneMatch(info -> info.length() == 0
@@ -105,6 +101,35 @@ class MixedBackupSimulationTest {
             Map<Long, RangeSet<Long>> laterReadable = checkContents();
             readable.forEach(
                     (id, ranges) -> ranges.asRanges().forEach(range -> assertReadable(laterReadable, id, range)));
+        }
+
+        void restoreAndRepair() {
+            appendToSegments(3);
+            cluster.await(owner.container().checkpointNow());
+            if (random.nextBoolean()) {
+                appendToSegments(1);
+            }
+            cluster.sleepMillis(1000);
+            Map<String, byte[]> older = new TreeMap<>(cluster.getObjects());
+            olderContents = Map.copyOf(contents);
+            int lastEpoch = random.nextInt(1, 5);
+            cluster.hasOneHistory = lastEpoch > 2;
+            continueHistory(lastEpoch);
+            mixBackups(older, new TreeMap<>(cluster.getObjects()));
+            storedExtents = listStoredExtents();
+            description = "seed " + seed + ", objects " + cluster.getObjects().keySet();
+
+            acceptAndRepair(lastEpoch);
+        }
+
+        void assertStoredBytesReadable(Map<Long, RangeSet<Long>> readable) {
+            for (ChunkExtent extent : storedExtents) {
+                long endOffset = Math.min(
+                        olderContents.getOrDefault(extent.segmentId(), "").length(), extent.getEndOffset());
+                if (extent.startOffset() < endOffset) {
+                    assertReadable(readable, extent.segmentId(), Range.closedOpen(extent.startOffset(), endOffset));
+                }
+            }
         }
 
         private void continueHistory(int lastEpoch) {
