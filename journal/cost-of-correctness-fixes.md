@@ -1,6 +1,6 @@
 # Cost of the correctness fixes
 
-This compares dd8c34d9, before the fixes, with bc56cf4e and with the later 16def045. Later commits were not measured, and nothing was tuned.
+This compares dd8c34d9, before the fixes, with bc56cf4e, 16def045 and 8823ed08, oldest first. Later commits were not measured, and nothing was tuned.
 
 ## Method
 
@@ -55,6 +55,28 @@ dd8c34d9 ran again, on this comparison's machine. Every run was valid, acknowled
 | Wait for the host's CPUs, in s | | 15, 30, 10 | 13, 68, 13 | | |
 
 Here the ranges of `mbPerCpuSecond` do not overlap. Those of the planned stall, the takeover and the resident set do. No fix was measured separately.
+
+## `fleet-slice` at 8823ed08
+
+dd8c34d9 ran again, on this comparison's machine. Every run was valid, acknowledged 187.5 MB/s, read back 15.0 GB, and had no violation or unexplained takeover.
+
+| Figure | Target | dd8c34d9 | 8823ed08 | Change of the median | Change at 16def045 |
+|---|---|---|---|---|---|
+| `ackP50Ms` | | 132, 132, 132 | 171, 171, 170 | +29% | +29% |
+| `ackP99Ms` | 250 | 240, 239, 238 | 286, 284, 284 | +19%; **missed** | +19% |
+| `ackMaxMs` | | 447, 420, 420 | 439, 482, 526 | +15% | +26% |
+| `plannedStallP99Ms` | | 386, 355, 371 | 412, 416, 438 | +12% | +12% |
+| `takeoverP99Ms` | | 2,294, 899, 794 | 525, 525, 469 | -42% | +9% |
+| `mbPerCpuSecond` | 1.75 times 0.1.0 | 194, 213, 204 | 160, 156, 166 | -22%; already missed | -24% |
+| `sustainedMBps` | | 172, 172, 172 | 168, 170, 170 | -1% | 0% |
+| `putsPerGB` | 2,500 | 2,429, 2,420, 2,425 | 2,530, 2,528, 2,534 | +4%; **missed** | +4% |
+| `getsPerGB` | | 551, 573, 572 | 4,423, 4,433, 4,400 | 7.7 times | 7.8 times |
+| `requestDollarsPerTB` | | 12.5, 12.5, 12.5 | 14.5, 14.5, 14.6 | +17% | +17% |
+| `peakNodeRssMB` | 2,048 | 1,248, 1,302, 1,444 | 1,298, 1,391, 1,437 | +7% | -5% |
+| Wait for the host's CPUs, in s | | 51, 8, 14 | 10, 15, 2 | | |
+
+The commits after 16def045 added no cost that these runs resolve. The change of `takeoverP99Ms` is no evidence of a gain: a run has about 10 takeovers,
+and the median of dd8c34d9 varied from 432 to 975 between the comparisons.
 
 ## `zonal-log` at bc56cf4e
 
