@@ -1,7 +1,8 @@
-# A lost table chunk hides the intact chunks of a retired bucket (open)
+# A lost table chunk hid the intact chunks of a retired bucket
 
-- **Found by** an independent model tester of [the repair of a retired chunk bucket](bug-chunk-bucket-without-identity.md), on real processes.
-- **Symptom.** A table chunk in the format bucket was corrupt too. `repair` dropped 8 segments whose chunks the retired bucket still had, and reported only `segmentsMayBeMissing`.
-- **Cause,** by the code. `RetiredChunks.includeChunks` lists the retired bucket only if a damaged key or the journal is in it. The lost rows named all such keys.
-- **Tried.** No fix. Listing it after every loss of a row would also show chunks that have died since an earlier repair, because nothing collects that bucket.
-- **Test.** `LostChunkBucketTest.repairCopiesThePacksOfARetiredBucketWhoseRowsAreLost`, an expected failure.
+- **Found by** an independent model tester of [the repair from a retired chunk bucket](bug-chunk-bucket-without-identity.md).
+- **Symptom.** With a corrupt table chunk in another bucket, `repair` dropped segments whose chunks were intact in the retired one.
+- **Cause.** That bucket was listed only if the check had found a reference to it, and the references were in the damaged chunk.
+- **Fix.** A damaged table chunk also makes the repair list it.
+- **Cost.** If a retired bucket is never emptied, a later repair of a table chunk can restore segments from it that were deleted meanwhile.
+- **Test.** `LostChunkBucketTest.repairCopiesThePacksOfARetiredBucketWhoseRowsAreLost`.

@@ -28,7 +28,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A power loss of MinIO loses acknowledged appends | [Fixed](bug-minio-power-loss.md) | On ext4, unless a proxy hides MinIO |
 | A backup around a checkpoint lacks earlier appends | [Open](bug-restore-discards-epoch-silently.md) | Reproduced. No restore can detect it |
 | `repair` marks the output of a published compaction | [Fixed](bug-repair-marks-published-compaction.md) | |
-| A lost table chunk hides the chunks of a retired bucket | [Open](bug-lost-table-hides-retired-chunks.md) | Reproduced; no fix tried |
+| A lost table chunk hides the chunks of a retired bucket | [Fixed](bug-lost-table-hides-retired-chunks.md) | |
 | After a restore, a compaction deletes the only copy | [Open](bug-audit-deletes-earlier-epoch-copy.md) | Not tried |
 | A restore misses distant discarded epochs in a large bucket | [Open](bug-restore-replays-discarded-log.md) | Not tried |
 | **Wrong answers** | | |

@@ -410,7 +410,7 @@ class BlockedContainerTest {
             cluster.sleepMillis(5000);
             assertThat(appends).allMatch(CompletableFuture::isDone);
             assertThat(query).isCompleted();
-            assertThat(cluster.await(appends.getLast())).isEqualTo(pendingCount);
+            assertThat(appends.getLast()).isCompletedWithValue((long) pendingCount);
 
             buckets.restoreBucket();
             cluster.clearFaults();

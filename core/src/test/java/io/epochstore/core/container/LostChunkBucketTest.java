@@ -16,7 +16,6 @@ import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -251,9 +250,7 @@ class LostChunkBucketTest {
                             cluster.environment.scheduler().fork("read", () -> cluster.readAll(next, writer));
                     cluster.sleepMillis(30_000);
                     String expectedText = "x".repeat(appendCount);
-                    KnownBug.expectFailure(
-                            "bug-lost-table-hides-retired-chunks",
-                            () -> assertThat(read).isCompletedWithValue(expectedText));
+                    assertThat(read).isCompletedWithValue(expectedText);
                 });
     }
 

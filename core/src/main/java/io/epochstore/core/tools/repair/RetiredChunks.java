@@ -48,8 +48,8 @@ final class RetiredChunks extends ForwardingObjectStore {
     }
 
     /**
-     * Makes the chunks readable for a rebuild of {@code latestEpoch}. Nothing collects a retired bucket, so it is listed only
-     * until a repair has removed the references to it. Later it would show the chunks of deleted segments.
+     * Makes the chunks readable for a rebuild of {@code latestEpoch}. Nothing collects a retired bucket, so it also has
+     * the chunks of deleted segments. It is listed only while it is referenced, or a damaged table chunk may hide a reference.
      */
     void includeChunks(long latestEpoch, Set<ChunkKey> damagedKeys, Supplier<Optional<EpochRecord>> readRecord) {
         List<Integer> retired = IntStream.range(0, store.buckets().getRecord().getBucketCount())
@@ -60,7 +60,7 @@ final class RetiredChunks extends ForwardingObjectStore {
             return;
         }
         Optional<JournalState> firstVersion = readRecord.get().map(EpochRecord::snapshot);
-        boolean isReferenced = damagedKeys.stream().anyMatch(key -> isRetired(key.bucket()))
+        boolean isReferenced = damagedKeys.stream().anyMatch(key -> isRetired(key.bucket()) || key instanceof TableKey)
                 || firstVersion
                         .filter(state -> state.placement().isJournalRetired(store.buckets()))
                         .isPresent();
