@@ -10,6 +10,5 @@
 - **Rejected:** a new identity, since the bucket may have lost seals and fences too, and a paused owner could commit there. Nodes that keep reading a retired bucket, since
   nothing could verify, relocate or collect it.
 - **Cost:** the repair copies the bucket's live bytes, and still seals the segments of a container whose journal was there. It fails if the bucket stops answering meanwhile.
-- **Limit:** [a lost table chunk can hide these chunks](bug-lost-table-hides-retired-chunks.md).
 - **Tests:** `LostChunkBucketTest.repairCopiesEveryAcknowledgedByteOutOfARetiredBucket` and its neighbours, `BucketOwnershipTest.copyDoesNotReadTheRetiredBucketOfTheOriginal`,
   `model/lost_chunk_bucket.pml`, and the mutant `retired-chunks-ignored`. The tests had given `repair` the simulated store directly, which ignored the retirement. It now gets the routed one, as in the command.

@@ -1,4 +1,4 @@
-# A 403 from the only log bucket discarded the owner's copy of the log
+# A 403 from the only log bucket discarded the owner's copy of the log (partly open)
 
 - **Found by** the model that fixed [the renewal after the loss of a log bucket](bug-renewal-discards-lost-log.md).
 - **Symptom:** the only log bucket lost its objects, and answered a log PUT with 403. The acknowledged appends since the last checkpoint were lost, although a running owner had them.
@@ -16,3 +16,4 @@
 - **Changed test:** `ReopenedContainerTest` relied on this bug to end an epoch whose checkpoint was stalled. It now also rejects that checkpoint; its assertions are unchanged.
 - **Tests:** in `LogCopyDamageTest`: `ownerKeepsItsLogIfItsLostLogBucketRejectsAPut`, `ownerKeepsItsLogWhileItsPutReachesARetiredBucket`, `ownerCheckpointsBeforeALostLogBucketCausesItsFailover`,
   `rejectedLogPutIsRepeatedWhileItsCheckpointIsStalled` and `rejectedLogPutEndsAHandoffThatHasStoppedTheCheckpoints`.
+  `handoffDirectlyAfterTheLossOfTheOnlyLogBucketKeepsTheLog` is an expected failure. A checkpoint before every handoff was not tried.

@@ -25,6 +25,7 @@ import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.core.tools.inspect.StoredSegment;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -412,6 +413,31 @@ class LogCopyDamageTest {
 
             assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
             assertThat(pending.state()).isNotEqualTo(Future.State.SUCCESS);
+        });
+    }
+
+    @Test
+    void handoffDirectlyAfterTheLossOfTheOnlyLogBucketKeepsTheLog() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 1);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.await(owner.checkpointNow());
+            cluster.append(owner, writer.newAppend(1, "one"));
+            buckets.loseBucket(1);
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+            cluster.injectFault(request -> request.key().endsWith(".b1"), TRANSIENT_FAILURE);
+
+            var _ = owner.handOff();
+            cluster.sleepMillis(30_000);
+            owner.close();
+            buckets.replaceLostBucket();
+            cluster.clearFaults();
+            cluster.repairContainer(buckets);
+
+            String text = cluster.readAll(cluster.openContainer("next"), writer);
+            KnownBug.expectFailure(
+                    "bug-rejected-log-put-discards-log", () -> assertThat(text).isEqualTo("one"));
         });
     }
 
