@@ -401,6 +401,7 @@ class BlockedContainerTest {
             CompletableFuture<?> query = owner.getSegmentInfo("truck");
             cluster.sleepMillis(1000);
             assertThat(query).as("queued by the renewal").isNotDone();
+            assertThat(appends).noneMatch(CompletableFuture::isDone);
 
             // A slot whose last copy is late starts a journal record.
             buckets.loseBucket(0);

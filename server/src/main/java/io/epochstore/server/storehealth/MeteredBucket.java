@@ -16,7 +16,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Records the requests to one bucket in the node's metrics, and its failed reads and uploads. Thread-safe. */
@@ -26,13 +26,13 @@ final class MeteredBucket extends ForwardingObjectStore {
     private final StoreRequestMetrics deleteMetrics;
     private final StoreRequestMetrics listMetrics;
     private final FailedReadTracker failedReads;
-    private final Consumer<Throwable> onFailedUpload;
+    private final BiConsumer<String, Throwable> onFailedUpload;
 
     MeteredBucket(
             ObjectStore delegate,
             MeterRegistry registry,
             FailedReadTracker failedReads,
-            Consumer<Throwable> onFailedUpload) {
+            BiConsumer<String, Throwable> onFailedUpload) {
         super(delegate);
         this.onFailedUpload = onFailedUpload;
         this.failedReads = failedReads;
@@ -47,7 +47,7 @@ final class MeteredBucket extends ForwardingObjectStore {
         try {
             return createMetrics.measureRequest(() -> delegate.create(key, content));
         } catch (ObjectStoreException failure) {
-            onFailedUpload.accept(failure);
+            onFailedUpload.accept(key, failure);
             throw failure;
         }
     }
@@ -56,7 +56,7 @@ final class MeteredBucket extends ForwardingObjectStore {
     public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
         CompletableFuture<CreateResult> request =
                 createMetrics.measureAsyncRequest(() -> delegate.createAsync(key, content, scheduler));
-        Futures.addCallback(request, _ -> {}, onFailedUpload);
+        Futures.addCallback(request, _ -> {}, failure -> onFailedUpload.accept(key, failure));
         return request;
     }
 
