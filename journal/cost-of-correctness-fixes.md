@@ -10,7 +10,7 @@ Three runs of each alternated, dd8c34d9 first, without a warmup run. Lists have 
 ```sh
 export AWS_ACCESS_KEY_ID=epochstore AWS_SECRET_ACCESS_KEY=epochstore AWS_EC2_METADATA_DISABLED=true
 bin/epochstore --version && bin/epochstore train    # once in each checkout
-bin/epochstore bench workloads/fleet-slice.json --report report.json
+bin/epochstore bench workloads/fleet-slice.json --report report.json    # or workloads/zonal-log.json
 ```
 
 ## `fleet-slice` at bc56cf4e
@@ -75,9 +75,33 @@ dd8c34d9 ran again, on this comparison's machine. Every run was valid, acknowled
 | `peakNodeRssMB` | 2,048 | 1,248, 1,302, 1,444 | 1,298, 1,391, 1,437 | +7% | -5% |
 | Wait for the host's CPUs, in s | | 51, 8, 14 | 10, 15, 2 | | |
 
-The commits after 16def045 added no cost that these runs resolve. The change of `takeoverP99Ms` is no evidence of a gain: a run has about 10 takeovers,
+The commits after 16def045 added no cost that these runs of this workload resolve. The change of `takeoverP99Ms` is no evidence of a gain: a run has about 10 takeovers,
 and the median of dd8c34d9 varied from 432 to 975 between the comparisons.
 
 ## `zonal-log` at bc56cf4e
 
 The result is inconclusive: the host was overloaded, and three of the six runs were invalid. `ackP50Ms` was 81, 82, 67 before, and 119, 99, 97 after.
+
+## `zonal-log` at 8823ed08
+
+Every run was valid, acknowledged 187.5 MB/s, read back 15.0 GB, and had no violation or unexplained takeover.
+
+| Figure | Target | dd8c34d9 | 8823ed08 | Change of the median |
+|---|---|---|---|---|
+| `ackP50Ms` | 30 | 27.1, 26.5, 26.7 | 71.2, 75.8, 69.4 | 2.7 times; **now missed** |
+| `steadyAckP99Ms` | 60 | 57.8, 55.9, 59.6 | 250, 251, 248 | 4.3 times; **now missed** |
+| `ackP99Ms` | | 63.5, 62.1, 65.1 | 263, 263, 259 | 4.1 times |
+| `ackMaxMs` | | 557, 530, 542 | 931, 946, 902 | +72% |
+| `crashStallMaxMs` | 1,000 | 524, 486, 518 | 841, 781, 819 | +58% |
+| `plannedStallP99Ms` | | 152, 140, 145 | 110, 121, 163 | -17% |
+| `takeoverP99Ms` | | 519, 551, 388 | 585, 553, 516 | +7% |
+| `mbPerCpuSecond` | | 90, 104, 103 | 76, 72, 77 | -26% |
+| `sustainedMBps` | | 168, 170, 169 | 157, 157, 158 | -7% |
+| `putsPerGB` | | 22,617, 22,681, 22,625 | 14,404, 13,043, 14,547 | -36% |
+| `getsPerGB` | | 933, 936, 936 | 14,765, 13,457, 14,963 | 16 times |
+| `requestDollarsPerTB` | 45 | 37.3, 37.4, 37.3 | 34.3, 32.6, 34.5 | -8% |
+| `peakNodeRssMB` | | 1,409, 1,409, 1,390 | 1,492, 1,404, 1,411 | 0% |
+| Wait for the host's CPUs, in s | | 10, 23, 2 | 3, 36, 3 | |
+
+One of the three log buckets is down for 25 of the 60 s. The added latency is consistent with the journal PUT on `s3-standard` for which a commit
+without its third copy waits. No fix was measured separately, and neither was the latency without an outage.
