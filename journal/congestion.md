@@ -94,3 +94,13 @@ took 1.8 s for the controller and 2.2 s for a node. One node was still falsely s
 
 When one of these runs exhausted its file descriptors, the controller changed 35 times. Any failed connection counts as a refusal, and a
 member that had been failed over could claim at once. It now waits until the controller has no session, or its node id has registered again.
+
+## A later run
+
+Each scenario ran once, on a machine whose cores were shared with other tests. The backlog did not drain, and appends timed out. The cause was not traced.
+
+| Commit | Scenario | Failovers | Handoffs | Highest p99 | Logged violations |
+|---|---|---:|---:|---:|---:|
+| dd8c34d9 | `burst` | 0 | 28 | 103 s | 24 |
+| 7723278c | `burst` | 0 | 21 | 112 s | 27 |
+| 7723278c | `slow-node` | 1 | 30 | 83 s | 6 |

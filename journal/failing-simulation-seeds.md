@@ -20,3 +20,10 @@ A later search of 4,750 seeds had two failures, and neither the event limit nor 
 
 In one more seed, a container stayed `DAMAGED`, and rightly. The injector had removed a whole epoch, and the delayed PUT of a contender that had lost the claim then created
 the record. Since the change in the first table, the simulated operator no longer replaced that record. It does so again, and still keeps a seal in slot 1. No invariant changed.
+
+At 1acd9e17, 5,500 seeds with one log bucket had 151,666 takeovers, and 5,500 with three had 155,508. One seed of each failed, and neither was traced.
+
+| Seed | Log buckets | Failure |
+|---|---:|---|
+| 1903182 | 1 | `fsck` reported journal slot 2 of an epoch as missing, because of an unreferenced table chunk of that epoch |
+| 3904235 | 3 | An append got a retryable error for a corrupt epoch record 12.7 s after that fault, against a limit of 10 s |

@@ -151,7 +151,8 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | **Gaps in the checks** | | |
 | `verify buckets` fails intermittently | [Fixed](bug-starting-node-exits.md) | CI runs it |
 | Repair simulation with six buckets fails outside CI | [Fixed](bug-repair-restores-deleted-segment.md) | CI runs its three failing seeds |
-| Long simulations were not repeated | Open | In 497,000 takeovers of stored format 4, [eight of about 15,000 seeds failed](failing-simulation-seeds.md) |
+| Unknown segments after a restore, a retirement and a repair | Open | In two runs, a model tester found segments that its own model lacked. Not traced |
+| Long simulations were not repeated | Open | In 307,000 takeovers, [two of 11,000 seeds failed](failing-simulation-seeds.md) |
 | Simulated client of large batches was changed | [Fixed](bug-large-batch-starves.md) | The change hid the refusal above, and is undone |
 | Refusals of a container that was damaged are excused | Fixed | The excuse now has an age limit, which [a model reviewed](changed-checks-review.md) |
 | Cluster simulation was narrowed | Fixed | The exemptions for broken links and failing log PUTs are removed. That of a controller without ZooKeeper [hid a bug](bug-failover-to-node-without-zookeeper.md), and now covers only entries that it cannot learn of |
@@ -159,7 +160,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Four checks excuse one more case | No bug | Reviewed when they changed; a model's review accepted three of them again |
 | Tests that check less than before | Partly open | `BackpressureTest`, `QueryLimiterTest`, `StalledReaderTest` and `RequestHedgingTest` assert the dropped properties again. Consumable content in the simulated store is checked less |
 | Simulations omit known failing faults | Partly open | Lost runs of slots and lost log seals are now injected. A trial of 240 seeds added lasting 500s for one object, and 403s for epoch, journal and log keys. Only `ContainerRecoversFromFaults` failed, first on a takeover that a 403 ended by design, or on a retryable error. Keeping them would need new excuses, so they and the others were not added |
-| Mutants were not all rerun | Open | Most were run on stored format 4, on several commits. Two no longer compiled, and are repaired |
+| Mutants were not all rerun | Fixed | All 126 ran at 6c195712. One only made its test throw, which does not count, and a new assertion now catches it. A later one is caught too |
 | Checks that did not run on the final code | Open | No run of the fleet, of 600 simulated nodes or on separate machines is recorded since |
 | Gaps in the verifier | Open | Not tried |
 | Earlier checks changed without a review | Open | Not tried |
