@@ -42,3 +42,6 @@ A model that wrote none of these changes read them in the same way, without runn
 | `SimulatedBuckets`, `SilencingProxy`, `RawConnection`, `RepairCluster`, `TestNode`, `NodeCallTest`, the server's `TestCluster`, `collect-restored-journal` | As strict: new parameters with the old defaults, or extracted methods |
 
 The new `lossOfTheNewestTableChunkRestoresNoDeletedSegmentOfALivePack` may be weak: a similar set-up restored no segment even after the loss of all table chunks.
+
+`verify buckets` once failed `GarbageIsDeleted` with the whole journal of an epoch that had been handed off. Its logs were not kept. By the code, a move between
+a container's audit and the listing has that effect. A container's collection, audit and listing are now repeated if its epoch changed meanwhile, at most twice. The checker is unchanged.

@@ -32,11 +32,13 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A local cluster with the steps that the recorded scenarios share. */
@@ -197,12 +199,11 @@ final class ScenarioCluster implements AutoCloseable {
                     client.listSegments("").toList(),
                     32,
                     segment -> client.deleteSegment(segment.segmentId()).get());
+            List<String> keys = Collections.synchronizedList(new ArrayList<>());
             Tasks.runForEach(
-                    IntStream.range(0, client.getContainerCount()).boxed().toList(), 32, containerId -> {
-                        client.getAdmin().collectContainer(containerId).get();
-                        client.getAdmin().auditContainer(containerId, 0).get();
-                    });
-            List<String> keys = listKeys();
+                    IntStream.range(0, client.getContainerCount()).boxed().toList(),
+                    32,
+                    containerId -> keys.addAll(collectAndListKeys(client, containerId)));
             List<String> seals = PermanentSeals.readSealKeys(stores, keys).stream()
                     .filter(seal -> replacedIndexes.stream().noneMatch(index -> seal.endsWith(".b" + index)))
                     .toList();
@@ -213,6 +214,25 @@ final class ScenarioCluster implements AutoCloseable {
                     new Request.ListObjects(),
                     new Result.Keys(keys, seals));
         }
+    }
+
+    /** A move, as by balancing, leaves new garbage. So the collection, the audit and the listing must lie in one epoch. */
+    private List<String> collectAndListKeys(EpochstoreClient client, int containerId)
+            throws InterruptedException, ExecutionException {
+        String prefix = "c" + containerId + "/";
+        Predicate<String> isEpochRecord = key -> key.startsWith(prefix + "epoch/");
+        for (int attempt = 0; attempt < 3; attempt++) {
+            long epochCount = listKeys().stream().filter(isEpochRecord).count();
+            client.getAdmin().collectContainer(containerId).get();
+            client.getAdmin().auditContainer(containerId, 0).get();
+            List<String> keys = listKeys().stream()
+                    .filter(key -> key.startsWith(prefix) || key.contains("/" + prefix))
+                    .toList();
+            if (keys.stream().filter(isEpochRecord).count() == epochCount) {
+                return keys;
+            }
+        }
+        throw new IllegalStateException("container " + containerId + " moved during each of 3 collections");
     }
 
     /** Kills all processes, and throws if one had exited by itself. */
