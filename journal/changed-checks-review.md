@@ -45,3 +45,4 @@ The new `lossOfTheNewestTableChunkRestoresNoDeletedSegmentOfALivePack` may be we
 
 `verify buckets` once failed `GarbageIsDeleted` with the whole journal of an epoch that had been handed off. Its logs were not kept. By the code, a move between
 a container's audit and the listing has that effect. A container's collection, audit and listing are now repeated if its epoch changed meanwhile, at most twice. The checker is unchanged.
+As a model reviewer required, a pack or segment chunk in any listing still fails it.

@@ -104,3 +104,4 @@ Each scenario ran once, on a machine whose cores were shared with other tests. T
 | dd8c34d9 | `burst` | 0 | 28 | 103 s | 24 |
 | 7723278c | `burst` | 0 | 21 | 112 s | 27 |
 | 7723278c | `slow-node` | 1 | 30 | 83 s | 6 |
+| 7723278c | `slow-bucket` | 0 | 17 | 60 s | 12 |

@@ -40,6 +40,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A local cluster with the steps that the recorded scenarios share. */
 final class ScenarioCluster implements AutoCloseable {
@@ -221,6 +222,7 @@ final class ScenarioCluster implements AutoCloseable {
             throws InterruptedException, ExecutionException {
         String prefix = "c" + containerId + "/";
         Predicate<String> isEpochRecord = key -> key.startsWith(prefix + "epoch/");
+        List<String> leakedKeys = new ArrayList<>();
         for (int attempt = 0; attempt < 3; attempt++) {
             long epochCount = listKeys().stream().filter(isEpochRecord).count();
             client.getAdmin().collectContainer(containerId).get();
@@ -229,8 +231,12 @@ final class ScenarioCluster implements AutoCloseable {
                     .filter(key -> key.startsWith(prefix) || key.contains("/" + prefix))
                     .toList();
             if (keys.stream().filter(isEpochRecord).count() == epochCount) {
-                return keys;
+                return Stream.concat(leakedKeys.stream(), keys.stream()).toList();
             }
+            // A move explains no remaining data.
+            keys.stream()
+                    .filter(key -> key.contains("/pack/") || key.contains("/segment/"))
+                    .forEach(leakedKeys::add);
         }
         throw new IllegalStateException("container " + containerId + " moved during each of 3 collections");
     }
