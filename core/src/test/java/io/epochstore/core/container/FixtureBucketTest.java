@@ -23,7 +23,9 @@ class FixtureBucketTest {
         "4, 2, false",
         "4, 2, true",
         "5, 2, false",
-        "5, 2, true"
+        "5, 2, true",
+        "6, 2, false",
+        "6, 2, true"
     })
     void storedBucketIsReadCompactedAndCollected(int formatVersion, int journalSealCount, boolean crashed) {
         runScenario(cluster -> {
