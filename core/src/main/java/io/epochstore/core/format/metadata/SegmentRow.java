@@ -86,4 +86,70 @@ public record SegmentRow(
                 || (limited && isDeleted() != earlier.isDeleted())
                 || (limited && appended && (earlier.isEmpty() || exceedsSizeLimit()));
     }
+
+    /** Returns a builder that starts with the values of this row. */
+    public Builder toBuilder() {
+        return new Builder(this);
+    }
+
+    /** Copies a row with some fields changed, so that callers are independent of the other fields. */
+    public static final class Builder {
+        private final SegmentRow base;
+        private State state;
+        private long startOffset;
+        private long length;
+        private RetentionPolicy retention;
+        private long lastCommitTimeMillis;
+        private long retentionVersion;
+
+        private Builder(SegmentRow base) {
+            this.base = base;
+            state = base.state;
+            startOffset = base.startOffset;
+            length = base.length;
+            retention = base.retention;
+            lastCommitTimeMillis = base.lastCommitTimeMillis;
+            retentionVersion = base.retentionVersion;
+        }
+
+        public Builder setState(State newState) {
+            state = newState;
+            return this;
+        }
+
+        public Builder setStartOffset(long newStartOffset) {
+            startOffset = newStartOffset;
+            return this;
+        }
+
+        public Builder setLength(long newLength) {
+            length = newLength;
+            return this;
+        }
+
+        /** Sets the policy and increments its version. */
+        public Builder replaceRetention(RetentionPolicy newRetention) {
+            retention = newRetention;
+            retentionVersion++;
+            return this;
+        }
+
+        public Builder setLastCommitTimeMillis(long timeMillis) {
+            lastCommitTimeMillis = timeMillis;
+            return this;
+        }
+
+        public SegmentRow build() {
+            return new SegmentRow(
+                    base.segmentId,
+                    base.name,
+                    base.creationToken,
+                    state,
+                    startOffset,
+                    length,
+                    retention,
+                    lastCommitTimeMillis,
+                    retentionVersion);
+        }
+    }
 }

@@ -86,7 +86,7 @@ public final class ChangedRows {
                 batch.deleteSegmentName(delete.name());
                 batch.putPendingMark(delete.segmentId());
             }
-            default -> {}
+            case LogOperation.SealSegment _, LogOperation.SetRetention _, LogOperation.WriterOperation _ -> {}
         }
     }
 

@@ -9,62 +9,38 @@ import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.SegmentRow;
 
-/** A segment row with later log operations applied. Serving and replay share {@link #apply}. Not thread-safe. */
+/** A segment row with later log operations applied by {@link SegmentTransition}. Not thread-safe. */
 public final class SegmentState {
-    private final long id;
-    private final String name;
-    private final long creationToken;
-    private SegmentRow.State state;
-    private long startOffset;
+    private SegmentRow row;
+
+    // These fields supersede those of the row, so that an append allocates nothing.
     private long length;
-    private RetentionPolicy retention;
     private long lastCommitTimeMillis;
-    private long retentionVersion;
 
     /** The latest scope that contained the name, so that a caller's further appends compare no names. */
     private NameScope verifiedScope = NameScope.ALL;
 
     public SegmentState(SegmentRow row) {
-        id = row.segmentId();
-        name = row.name();
-        creationToken = row.creationToken();
-        state = row.state();
-        startOffset = row.startOffset();
+        this.row = row;
         length = row.length();
-        retention = row.retention();
         lastCommitTimeMillis = row.lastCommitTimeMillis();
-        retentionVersion = row.retentionVersion();
     }
 
     public SegmentState(LogOperation.CreateSegment create) {
-        this(new SegmentRow(
-                create.segmentId(),
-                create.name(),
-                create.creationToken(),
-                SegmentRow.State.OPEN,
-                0,
-                0,
-                create.retention(),
-                0));
+        this(SegmentTransition.createRow(create));
     }
 
     public void apply(LogOperation operation) {
         checkState(!isDeleted(), "%s follows the deletion of its segment", operation);
-        switch (operation) {
-            case LogOperation.AppendData append -> appendBytes(append.offset(), append.length());
-            case LogOperation.SealSegment _ -> state = SegmentRow.State.SEALED;
-            case LogOperation.DeleteSegment _ -> state = SegmentRow.State.DELETED;
-            case LogOperation.TruncateSegment truncate -> startOffset = truncate.startOffset();
-            case LogOperation.SetRetention change -> {
-                retention = change.retention();
-                retentionVersion++;
-            }
-            case LogOperation.CreateSegment _, LogOperation.OpenWriter _, LogOperation.RemoveWriter _ -> {}
+        if (operation instanceof LogOperation.AppendData append) {
+            appendBytes(append.offset(), append.length());
+        } else {
+            row = SegmentTransition.apply(toRow(), operation);
         }
     }
 
     public void appendBytes(long offset, long byteCount) {
-        checkState(state == SegmentRow.State.OPEN, "segment %s is appended to in state %s", id, state);
+        checkState(row.state() == SegmentRow.State.OPEN, "segment %s is appended to in state %s", getId(), row.state());
         checkState(offset == length, "offset %s does not continue a segment of length %s", offset, length);
         length += byteCount;
     }
@@ -82,19 +58,19 @@ public final class SegmentState {
     }
 
     public long getId() {
-        return id;
+        return row.segmentId();
     }
 
     public String getName() {
-        return name;
+        return row.name();
     }
 
     public long getCreationToken() {
-        return creationToken;
+        return row.creationToken();
     }
 
     public long getStartOffset() {
-        return startOffset;
+        return row.startOffset();
     }
 
     public long getLength() {
@@ -102,38 +78,43 @@ public final class SegmentState {
     }
 
     public RetentionPolicy getRetention() {
-        return retention;
+        return row.retention();
     }
 
     public long getRetentionVersion() {
-        return retentionVersion;
+        return row.retentionVersion();
     }
 
     /** Throws {@code ACCESS_DENIED}, which does not reveal the name, unless {@code scope} contains this segment. */
     @SuppressWarnings("ReferenceEquality") // Identity is only a shortcut for the comparison of names.
     public void checkAccess(NameScope scope) {
         if (scope != verifiedScope) {
-            if (!scope.contains(name)) {
-                throw Rejections.newAccessDenied("segment " + id);
+            if (!scope.contains(getName())) {
+                throw Rejections.newAccessDenied("segment " + getId());
             }
             verifiedScope = scope;
         }
     }
 
     public boolean isSealed() {
-        return state == SegmentRow.State.SEALED;
+        return row.state() == SegmentRow.State.SEALED;
     }
 
     public boolean isDeleted() {
-        return state == SegmentRow.State.DELETED;
+        return row.isDeleted();
     }
 
-    SegmentRow toRow() {
-        return new SegmentRow(
-                id, name, creationToken, state, startOffset, length, retention, lastCommitTimeMillis, retentionVersion);
+    public SegmentRow toRow() {
+        if (row.length() != length || row.lastCommitTimeMillis() != lastCommitTimeMillis) {
+            row = row.toBuilder()
+                    .setLength(length)
+                    .setLastCommitTimeMillis(lastCommitTimeMillis)
+                    .build();
+        }
+        return row;
     }
 
     public SegmentInfo toInfo() {
-        return new SegmentInfo(id, name, startOffset, length, isSealed(), retention);
+        return new SegmentInfo(getId(), getName(), getStartOffset(), length, isSealed(), getRetention());
     }
 }

@@ -6,6 +6,7 @@ import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.state.segment.LiveChunk;
+import io.epochstore.core.state.segment.SegmentTransition;
 import io.epochstore.core.tools.fsck.FsckReport.Segment;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.TreeMap;
 final class LogReplayCheck {
     private final Findings findings;
     private final ContainerInspector inspector;
-    private final Map<Long, Segment> segments = new TreeMap<>();
+    private final Map<Long, SegmentRow> segments = new TreeMap<>();
 
     LogReplayCheck(ContainerInspector inspector, Findings findings) {
         this.findings = findings;
@@ -29,51 +30,41 @@ final class LogReplayCheck {
                 .scanSegments(0)
                 .filter(row -> !row.isDeleted())
                 .toList());
-        rows.forEach(row -> putSegment(row.segmentId(), row.name(), row.startOffset(), row.length()));
+        rows.forEach(row -> segments.put(row.segmentId(), row));
         for (LiveChunk chunk : inspector.getVersion().liveLog()) {
             LogHeader header = chunk.getHeader();
             for (SegmentOperations group : header.segments()) {
                 group.decodeOperations().forEach(operation -> applyOperation(header.key(), operation));
             }
         }
-        return List.copyOf(segments.values());
+        return segments.values().stream()
+                .map(row -> new Segment(row.segmentId(), row.name(), row.startOffset(), row.length()))
+                .toList();
     }
 
     private void applyOperation(LogKey key, LogOperation operation) {
         long segmentId = operation.segmentId();
-        Segment segment = segments.get(segmentId);
-        if (segment == null) {
-            if (operation instanceof LogOperation.CreateSegment create) {
-                putSegment(segmentId, create.name(), 0, 0);
-            } else {
-                findings.addProblem(
-                        Problem.Type.CORRUPT,
-                        key.format(),
-                        "it changes segment " + segmentId + ", which does not exist");
+        SegmentRow segment = segments.get(segmentId);
+        if (operation instanceof LogOperation.CreateSegment create) {
+            if (segments.putIfAbsent(segmentId, SegmentTransition.createRow(create)) != null) {
+                addCorruption(key, "it creates segment " + segmentId + ", which exists");
             }
-            return;
-        }
-        switch (operation) {
-            case LogOperation.AppendData append -> {
-                if (append.offset() != segment.length()) {
-                    findings.addGap(segmentId, key + " appends", segment.length(), append.offset());
-                }
-                putSegment(segmentId, segment.name(), segment.startOffset(), append.getEndOffset());
+        } else if (segment == null) {
+            addCorruption(key, "it changes segment " + segmentId + ", which does not exist");
+        } else {
+            if (operation instanceof LogOperation.AppendData append && append.offset() != segment.length()) {
+                findings.addGap(segmentId, key + " appends", segment.length(), append.offset());
             }
-            case LogOperation.TruncateSegment truncate ->
-                putSegment(segmentId, segment.name(), truncate.startOffset(), segment.length());
-            case LogOperation.DeleteSegment _ -> segments.remove(segmentId);
-            case LogOperation.CreateSegment _ ->
-                findings.addProblem(
-                        Problem.Type.CORRUPT, key.format(), "it creates segment " + segmentId + ", which exists");
-            case LogOperation.OpenWriter _,
-                    LogOperation.RemoveWriter _,
-                    LogOperation.SealSegment _,
-                    LogOperation.SetRetention _ -> {}
+            try {
+                SegmentRow next = SegmentTransition.apply(segment, operation);
+                segments.compute(segmentId, (_, _) -> next.isDeleted() ? null : next);
+            } catch (IllegalArgumentException invalidRow) {
+                addCorruption(key, operation + " is invalid: " + invalidRow.getMessage());
+            }
         }
     }
 
-    private void putSegment(long segmentId, String name, long startOffset, long length) {
-        segments.put(segmentId, new Segment(segmentId, name, startOffset, length));
+    private void addCorruption(LogKey key, String reason) {
+        findings.addProblem(Problem.Type.CORRUPT, key.format(), reason);
     }
 }
