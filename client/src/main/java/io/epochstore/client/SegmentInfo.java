@@ -9,9 +9,23 @@ import io.epochstore.protocol.v1.SegmentDescription;
  * @param segmentId identifies the segment in all other calls; a name that is created again gets a new id
  * @param startOffset the offset of the first retained byte
  * @param length the offset after the last acknowledged byte; truncation does not change it
+ * @param suspended whether a repair could not prove the segment's latest state. It is readable, and refuses all mutations
+ *     until an operator resolves it. Acknowledged appends may have followed {@code length}
  */
 public record SegmentInfo(
-        long segmentId, String name, long startOffset, long length, boolean sealed, RetentionPolicy retention) {
+        long segmentId,
+        String name,
+        long startOffset,
+        long length,
+        boolean sealed,
+        RetentionPolicy retention,
+        boolean suspended) {
+    /** Creates the state of a segment that is not suspended. */
+    public SegmentInfo(
+            long segmentId, String name, long startOffset, long length, boolean sealed, RetentionPolicy retention) {
+        this(segmentId, name, startOffset, length, sealed, retention, /* suspended= */ false);
+    }
+
     static SegmentInfo fromMessage(SegmentDescription segment) {
         RetentionLimits limits = segment.getRetention();
         return new SegmentInfo(
@@ -20,6 +34,7 @@ public record SegmentInfo(
                 segment.getStartOffset(),
                 segment.getLength(),
                 segment.getSealed(),
-                new RetentionPolicy(limits.getMaxAgeMillis(), limits.getMaxSizeBytes()));
+                new RetentionPolicy(limits.getMaxAgeMillis(), limits.getMaxSizeBytes()),
+                segment.getSuspended());
     }
 }

@@ -254,13 +254,14 @@ public final class SegmentCommands {
         RetentionPolicy retention = segment.retention();
         printer.printResult(
                 segment,
-                "%s\tid=%s startOffset=%s length=%s sealed=%s%s%s"
+                "%s\tid=%s startOffset=%s length=%s sealed=%s%s%s%s"
                         .formatted(
                                 segment.name(),
                                 segment.segmentId(),
                                 segment.startOffset(),
                                 segment.length(),
                                 segment.sealed(),
+                                segment.suspended() ? " suspended=true" : "",
                                 retention.maxAgeMillis() == 0 ? "" : " maxAgeMillis=" + retention.maxAgeMillis(),
                                 retention.maxSizeBytes() == 0 ? "" : " maxSizeBytes=" + retention.maxSizeBytes()));
     }

@@ -11,6 +11,8 @@ public enum ErrorCode {
     SEGMENT_NOT_FOUND,
     SEGMENT_EXISTS,
     SEGMENT_SEALED,
+    /** A repair has suspended the segment, and no operator has resolved it. The exception's offset is the stored length. */
+    SEGMENT_SUSPENDED,
     /** The offset is below the segment's start offset. */
     OFFSET_TRUNCATED,
     /** The offset is above the segment's length. */

@@ -269,6 +269,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                 .setStartOffset(segment.startOffset())
                 .setLength(segment.length())
                 .setSealed(segment.sealed())
+                .setSuspended(segment.suspended())
                 .setRetention(RetentionLimits.newBuilder()
                         .setMaxAgeMillis(segment.retention().maxAgeMillis())
                         .setMaxSizeBytes(segment.retention().maxSizeBytes()))

@@ -32,6 +32,8 @@ final class JournalCodec {
     private static final int REMOVE_GARBAGE = 6;
     private static final int CONFIRM_CLAIM = 7;
     private static final int COMMIT_LOG = 8;
+    private static final int REPEAT_PREVIOUS_RECORD = 12;
+    private static final int REPEAT_INHERITED_LOG = 13;
 
     /** The tag of a snapshot's field with {@link JournalState#committedLogOffset}. */
     private static final int COMMITTED_LOG_OFFSET_TAG = 5;
@@ -158,6 +160,13 @@ final class JournalCodec {
         switch (edit) {
             case JournalEdit.ConfirmClaim(UUID attemptId, EpochPlacement placement) ->
                 placement.writeTo(writer.writeByte(CONFIRM_CLAIM).writeUuid(attemptId));
+            case JournalEdit.RepeatPreviousRecord(List<JournalEdit> edits) ->
+                writer.writeByte(REPEAT_PREVIOUS_RECORD).writeList(edits, JournalCodec::writeEdit);
+            case JournalEdit.RepeatInheritedLog(List<LogRange> ranges) ->
+                writer.writeByte(REPEAT_INHERITED_LOG).writeList(ranges, (range, element) -> {
+                    writeLogRange(range, element);
+                    element.writeList(range.buckets(), EpochPlacement::writeBucket);
+                });
             case AddIntent(ChunkKey key) -> key.writeTo(writer.writeByte(ADD_INTENT));
             case PublishIntent(ChunkKey key) -> key.writeTo(writer.writeByte(PUBLISH_INTENT));
             case AbandonIntent(ChunkKey key) -> key.writeTo(writer.writeByte(ABANDON_INTENT));
@@ -182,13 +191,13 @@ final class JournalCodec {
     private static Delta readDelta(BinaryReader body, int containerId) {
         long timeMillis = body.readLong();
         try {
-            return new Delta(body.readList(reader -> readEdit(reader, containerId)), timeMillis);
+            return new Delta(body.readList(reader -> readEdit(reader, containerId, /* nested= */ false)), timeMillis);
         } catch (IllegalArgumentException exception) {
             throw body.newCorruption("invalid delta: " + exception.getMessage());
         }
     }
 
-    private static JournalEdit readEdit(BinaryReader body, int containerId) {
+    private static JournalEdit readEdit(BinaryReader body, int containerId, boolean nested) {
         int tag = body.readByte();
         return switch (tag) {
             case ADD_INTENT -> new AddIntent(ChunkKey.readFrom(body, containerId));
@@ -202,6 +211,17 @@ final class JournalCodec {
             case REMOVE_GARBAGE -> new RemoveGarbage(ChunkKey.readFrom(body, containerId), body.readVarLong());
             case CONFIRM_CLAIM -> new JournalEdit.ConfirmClaim(body.readUuid(), EpochPlacement.readFrom(body));
             case COMMIT_LOG -> new JournalEdit.CommitLog(body.readVarLong());
+            case REPEAT_PREVIOUS_RECORD -> {
+                body.check(!nested, "edit %s contains another", tag);
+                yield new JournalEdit.RepeatPreviousRecord(
+                        body.readList(reader -> readEdit(reader, containerId, /* nested= */ true)));
+            }
+            case REPEAT_INHERITED_LOG ->
+                new JournalEdit.RepeatInheritedLog(body.readList(reader -> new LogRange(
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readList(EpochPlacement::readBucket))));
             default -> throw body.newUnknownTag("journal edit", tag);
         };
     }

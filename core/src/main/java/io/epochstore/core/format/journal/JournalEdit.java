@@ -12,6 +12,20 @@ public sealed interface JournalEdit {
     /** Names the one claimant that may serve the epoch, in its first slot. It changes no state. */
     record ConfirmClaim(UUID attemptId, EpochPlacement placement) implements JournalEdit {}
 
+    /** The edits of the previous record, from which a repair restores that record. It changes no state. */
+    record RepeatPreviousRecord(List<JournalEdit> edits) implements JournalEdit {
+        public RepeatPreviousRecord {
+            edits = List.copyOf(edits);
+        }
+    }
+
+    /** The inherited log of the epoch's first version, from which a repair restores that version. It changes no state. */
+    record RepeatInheritedLog(List<LogRange> ranges) implements JournalEdit {
+        public RepeatInheritedLog {
+            ranges = List.copyOf(ranges);
+        }
+    }
+
     /** Names a pack, table or segment chunk of the current epoch. Its PUT may start once this edit is durable. */
     record AddIntent(ChunkKey key) implements JournalEdit {}
 

@@ -51,7 +51,7 @@ final class JournalStateBuilder {
 
     void applyEdit(JournalEdit edit) {
         switch (edit) {
-            case JournalEdit.ConfirmClaim _ -> {}
+            case JournalEdit.ConfirmClaim _, JournalEdit.RepeatPreviousRecord _, JournalEdit.RepeatInheritedLog _ -> {}
             case AddIntent(ChunkKey key) -> addIntent(key);
             case PublishIntent(ChunkKey key) -> {
                 checkArgument(!(key instanceof TableKey), "table chunk %s must be published by ReplaceTables", key);

@@ -23,11 +23,14 @@ import java.util.function.Function;
 /** Converts between typed rows and the byte-array rows of one container. Thread-safe. */
 public final class RowCodec {
     private static final int WRITER_FINGERPRINTS_TAG = 1;
+    private static final int SEGMENT_SUSPENSION_TAG = 5;
     private static final int PACK_PAGE_KEY_BYTES = 1 + 4 * Long.BYTES;
 
     /** The index of a state is its stored code. */
     private static final List<SegmentRow.State> STATES =
             List.of(SegmentRow.State.OPEN, SegmentRow.State.SEALED, SegmentRow.State.DELETED);
+
+    private static final List<Suspension> SUSPENSIONS = List.of(Suspension.values());
 
     private final int containerId;
     private final String sourceName;
@@ -107,6 +110,10 @@ public final class RowCodec {
                 .writeVarLong(segment.retention().maxSizeBytes())
                 .writeVarLong(segment.lastCommitTimeMillis())
                 .writeVarLong(segment.retentionVersion());
+        if (segment.isSuspended()) {
+            TaggedFields.writeField(
+                    value, SEGMENT_SUSPENSION_TAG, field -> field.writeByte(SUSPENSIONS.indexOf(segment.suspension())));
+        }
         return new Row(Table.SEGMENTS.encodeKey(segment.segmentId()), value.toByteArray());
     }
 
@@ -122,7 +129,10 @@ public final class RowCodec {
                         value.readVarLong(),
                         new RetentionPolicy(value.readVarLong(), value.readVarLong()),
                         value.readVarLong(),
-                        value.readVarLong()));
+                        value.readVarLong(),
+                        TaggedFields.readFrom(value, SEGMENT_SUSPENSION_TAG)
+                                .readField(SEGMENT_SUSPENSION_TAG, field -> SUSPENSIONS.get(field.readByte()))
+                                .orElse(Suspension.NONE)));
     }
 
     static Row encodeWriter(WriterRow writer) {

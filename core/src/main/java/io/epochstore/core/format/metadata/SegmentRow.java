@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param length the offset of the next append
  * @param lastCommitTimeMillis the commit time of the last append, or 0; no later append may have a lower one
  * @param retentionVersion increases by one whenever {@code retention} is set
+ * @param suspension only a repair changes it
  */
 public record SegmentRow(
         long segmentId,
@@ -23,7 +24,8 @@ public record SegmentRow(
         long length,
         RetentionPolicy retention,
         long lastCommitTimeMillis,
-        long retentionVersion) {
+        long retentionVersion,
+        Suspension suspension) {
     public static final long FIRST_RETENTION_VERSION = 1;
 
     /** The life cycle of a segment. */
@@ -37,6 +39,30 @@ public record SegmentRow(
     public SegmentRow {
         checkArgument(
                 startOffset >= 0 && startOffset <= length, "startOffset %s is outside 0..%s", startOffset, length);
+    }
+
+    /** Creates the row of a segment that is not suspended. */
+    public SegmentRow(
+            long segmentId,
+            String name,
+            long creationToken,
+            State state,
+            long startOffset,
+            long length,
+            RetentionPolicy retention,
+            long lastCommitTimeMillis,
+            long retentionVersion) {
+        this(
+                segmentId,
+                name,
+                creationToken,
+                state,
+                startOffset,
+                length,
+                retention,
+                lastCommitTimeMillis,
+                retentionVersion,
+                Suspension.NONE);
     }
 
     /** Creates the row of a segment that still has the retention policy of its creation. */
@@ -63,6 +89,10 @@ public record SegmentRow(
 
     public boolean isDeleted() {
         return state == State.DELETED;
+    }
+
+    public boolean isSuspended() {
+        return suspension != Suspension.NONE;
     }
 
     /** Returns whether the segment retains no byte. */
@@ -101,6 +131,7 @@ public record SegmentRow(
         private RetentionPolicy retention;
         private long lastCommitTimeMillis;
         private long retentionVersion;
+        private Suspension suspension;
 
         private Builder(SegmentRow base) {
             this.base = base;
@@ -110,6 +141,7 @@ public record SegmentRow(
             retention = base.retention;
             lastCommitTimeMillis = base.lastCommitTimeMillis;
             retentionVersion = base.retentionVersion;
+            suspension = base.suspension;
         }
 
         public Builder setState(State newState) {
@@ -139,6 +171,11 @@ public record SegmentRow(
             return this;
         }
 
+        public Builder setSuspension(Suspension newSuspension) {
+            suspension = newSuspension;
+            return this;
+        }
+
         public SegmentRow build() {
             return new SegmentRow(
                     base.segmentId,
@@ -149,7 +186,8 @@ public record SegmentRow(
                     length,
                     retention,
                     lastCommitTimeMillis,
-                    retentionVersion);
+                    retentionVersion,
+                    suspension);
         }
     }
 }

@@ -17,14 +17,14 @@ import io.epochstore.core.state.segment.CommitTimeBound;
 public record RetentionLimits(MetadataView rows, SegmentRow segment) {
     /** Returns the offset below which the policy retains nothing at {@code timeMillis}; at least the start offset. */
     long findTruncationOffset(ExpiryClock clock, long timeMillis) {
-        return segment.isEmpty()
+        return segment.isEmpty() || segment.isSuspended()
                 ? segment.startOffset()
                 : Math.max(findSizeLimitOffset(), findAgeLimitOffset(clock, timeMillis));
     }
 
     /** Returns a lower bound on the time of the next truncation. It holds until {@link SegmentRow#affectsRetention}. */
     public long findDueTimeMillis() {
-        if (segment.isEmpty()) {
+        if (segment.isEmpty() || segment.isSuspended()) {
             return RetentionRow.NEVER;
         }
         if (findSizeLimitOffset() > segment.startOffset()) {

@@ -120,7 +120,7 @@ public final class SegmentQueries {
             SegmentState segment = snapshot.requireSegment(segmentId, scope);
             long startOffset = segment.getStartOffset();
             long minCommitMillis = CommitTimeBound.findMinRecordedTimeMillis(snapshot.tables(), timeMillis);
-            return snapshot.tables()
+            long offset = snapshot.tables()
                     .findOffsetByTime(segmentId, startOffset, minCommitMillis)
                     .orElseGet(() -> snapshot.findSections(segmentId).stream()
                             .filter(section -> section.chunk().getEffectiveCommitTimeMillis() >= minCommitMillis
@@ -129,6 +129,8 @@ public final class SegmentQueries {
                                     Math.max(startOffset, section.operations().startOffset()))
                             .findFirst()
                             .orElse(segment.getLength()));
+            Rejections.checkEndIsProved(segment, offset);
+            return offset;
         });
     }
 
@@ -138,6 +140,9 @@ public final class SegmentQueries {
                 snapshot -> {
                     SegmentState segment = snapshot.requireSegment(segmentId, scope);
                     Rejections.checkReadable(segment, offset);
+                    if (maxLength > 0) {
+                        Rejections.checkEndIsProved(segment, offset);
+                    }
                     long endOffset = offset + Math.min(maxLength, segment.getLength() - offset);
                     SegmentReader reader = readers.openReader(tenant, segmentId, offset, endOffset);
                     // The first fetch overlaps the ownership confirmation.

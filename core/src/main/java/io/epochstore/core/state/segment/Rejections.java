@@ -5,6 +5,7 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.NameScope;
+import io.epochstore.core.format.metadata.Suspension;
 import org.jspecify.annotations.Nullable;
 
 /** The argument and state checks that mutations and queries share. Each throws {@link ContainerException}. */
@@ -73,8 +74,30 @@ public final class Rejections {
                 currentVersion);
     }
 
+    public static void checkNotSuspended(SegmentState segment) {
+        if (segment.isSuspended()) {
+            throw newSuspended(segment, "accepts no mutation");
+        }
+    }
+
+    /** Throws if an answer for {@code offset} would state where the segment ends, and a repair could not prove that. */
+    public static void checkEndIsProved(SegmentState segment, long offset) {
+        if (segment.getSuspension() == Suspension.APPENDS && offset >= segment.getLength()) {
+            throw newSuspended(segment, "may have lost appends from offset " + segment.getLength() + " on");
+        }
+    }
+
+    private static ContainerException newSuspended(SegmentState segment, String effect) {
+        return new ContainerException(
+                ErrorCode.SEGMENT_SUSPENDED,
+                "the segment is suspended after a repair, and %s; an operator must run 'epochstore repair resolve'"
+                        .formatted(effect),
+                segment.getLength());
+    }
+
     public static void checkWithinLength(SegmentState segment, long offset) {
         if (offset > segment.getLength()) {
+            checkEndIsProved(segment, offset);
             throw new ContainerException(
                     ErrorCode.OFFSET_OUT_OF_RANGE,
                     "offset " + offset + " is above the length " + segment.getLength() + " of segment "

@@ -8,6 +8,7 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.format.metadata.Suspension;
 
 /** A segment row with later log operations applied by {@link SegmentTransition}. Not thread-safe. */
 public final class SegmentState {
@@ -100,6 +101,14 @@ public final class SegmentState {
         return row.state() == SegmentRow.State.SEALED;
     }
 
+    public Suspension getSuspension() {
+        return row.suspension();
+    }
+
+    public boolean isSuspended() {
+        return row.isSuspended();
+    }
+
     public boolean isDeleted() {
         return row.isDeleted();
     }
@@ -115,6 +124,6 @@ public final class SegmentState {
     }
 
     public SegmentInfo toInfo() {
-        return new SegmentInfo(getId(), getName(), getStartOffset(), length, isSealed(), getRetention());
+        return new SegmentInfo(getId(), getName(), getStartOffset(), length, isSealed(), getRetention(), isSuspended());
     }
 }

@@ -370,7 +370,7 @@ final class JournalSalvage {
 
     private void replayEdit(JournalEdit edit, long timeMillis) {
         switch (edit) {
-            case JournalEdit.ConfirmClaim _ -> {}
+            case JournalEdit.ConfirmClaim _, JournalEdit.RepeatPreviousRecord _, JournalEdit.RepeatInheritedLog _ -> {}
             case JournalEdit.AddIntent _, JournalEdit.PublishIntent _, JournalEdit.CommitLog _ ->
                 tryApplyEdit(edit, timeMillis);
             case JournalEdit.AbandonIntent(ChunkKey key) -> {

@@ -105,6 +105,7 @@ public final class SegmentCommand extends Command<SegmentInfo> {
     SegmentInfo apply(StateMachine machine, long serial) {
         SegmentState segment = machine.requireSegment(segmentId);
         segment.checkAccess(getScope());
+        Rejections.checkNotSuspended(segment);
         SegmentInfo previous = segment.toInfo();
         if (requiredEpoch == ANY_EPOCH || requiredEpoch == machine.getEpoch()) {
             planOperation.apply(segment).ifPresent(operation -> machine.changeSegment(segment, operation, serial));

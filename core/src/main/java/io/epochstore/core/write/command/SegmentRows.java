@@ -26,12 +26,14 @@ final class SegmentRows extends RowTable<Long, SegmentState> {
         }
     }
 
-    /** Returns the row of a pinned segment, or throws if it does not exist or is outside {@code scope}. */
+    /** Returns the row of a pinned segment, or throws if it does not exist, is outside {@code scope} or is suspended. */
     @SuppressWarnings("ReferenceEquality") // Identity is only a shortcut for the comparison of names.
     int requireRow(long segmentId, NameScope scope) {
         int row = findSegment(segmentId);
         if (!exists(row) || !isOpen(row) || scope != NameScope.ALL) {
-            requireSegment(segmentId).checkAccess(scope);
+            SegmentState segment = requireSegment(segmentId);
+            segment.checkAccess(scope);
+            Rejections.checkNotSuspended(segment);
         }
         return row;
     }
@@ -71,7 +73,7 @@ final class SegmentRows extends RowTable<Long, SegmentState> {
     @Override
     Object encodeValue(int row, SegmentState segment) {
         setLength(row, segment.getLength());
-        setValue(row, IS_OPEN, segment.isSealed() || segment.isDeleted() ? 0 : 1);
+        setValue(row, IS_OPEN, segment.isSealed() || segment.isDeleted() || segment.isSuspended() ? 0 : 1);
         return segment;
     }
 

@@ -52,6 +52,7 @@ public final class Errors {
             case SEGMENT_NOT_FOUND -> ErrorReason.SEGMENT_NOT_FOUND;
             case SEGMENT_EXISTS -> ErrorReason.SEGMENT_EXISTS;
             case SEGMENT_SEALED -> ErrorReason.SEGMENT_SEALED;
+            case SEGMENT_SUSPENDED -> ErrorReason.SEGMENT_SUSPENDED;
             case OFFSET_TRUNCATED -> ErrorReason.OFFSET_TRUNCATED;
             case OFFSET_OUT_OF_RANGE -> ErrorReason.OFFSET_OUT_OF_RANGE;
             case OFFSET_MISMATCH -> ErrorReason.OFFSET_MISMATCH;
