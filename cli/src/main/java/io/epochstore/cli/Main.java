@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstore.cli.client.ClusterCommands;
 import io.epochstore.cli.client.ContainerCommands;
 import io.epochstore.cli.client.GcCommands;
+import io.epochstore.cli.client.PinCommands;
 import io.epochstore.cli.client.SegmentCommands;
 import io.epochstore.cli.output.StandardOutput;
 import io.epochstore.cli.store.BucketCommands;
@@ -44,6 +45,7 @@ public final class Main {
             ClusterCommands.class,
             BucketCommands.class,
             GcCommands.class,
+            PinCommands.class,
             CommandLine.HelpCommand.class,
             EmulatorCommand.class);
 

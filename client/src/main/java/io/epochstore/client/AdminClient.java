@@ -131,6 +131,14 @@ public final class AdminClient {
         return runMaintenance(containerId, RunMaintenanceRequest.Task.AUDIT, minimumEpoch);
     }
 
+    public PinClient getPins() {
+        return new PinClient(this);
+    }
+
+    <Q, R> CompletableFuture<R> sendToOwner(int containerId, UnaryMethod<Q, R> method, Q request) {
+        return sendRequest(() -> routes.getRoute(containerId), method, request, requestTimeout);
+    }
+
     private CompletableFuture<Void> runMaintenance(
             int containerId, RunMaintenanceRequest.Task task, long minimumEpoch) {
         RunMaintenanceRequest request = RunMaintenanceRequest.newBuilder()

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.epochstore.client.frame.MessageCodec;
 import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.Routing;
-import io.epochstore.protocol.v1.AdminServiceGrpc;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.grpc.CallOptions;
@@ -71,8 +70,7 @@ final class CallDispatcher {
 
     /** Starts a call. One that only a container's owner serves takes that node's {@link OwnerPath}. */
     <Q, R> NodeCall<Q, R> startCall(Connection connection, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler) {
-        if (!SegmentServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
-                && !method.equals(AdminServiceGrpc.getRunMaintenanceMethod())) {
+        if (!Routing.isServedByOwner(method)) {
             return startCall(new CallTarget(connection, null), method, handler, NodeCall.Observer.NONE);
         }
         return ownerPaths

@@ -2,8 +2,12 @@ package io.epochstore.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochstore.protocol.v1.AdminServiceGrpc;
+import io.epochstore.protocol.v1.PinServiceGrpc;
 import io.epochstore.protocol.v1.Route;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import java.util.Comparator;
 import java.util.zip.CRC32C;
 
@@ -15,7 +19,7 @@ public final class Routing {
 
     /**
      * The optional request header that holds the id of a node that the client cannot use. The receiver relays the whole
-     * call to that node. It applies to {@code SegmentService} and to {@code RunMaintenance}.
+     * call to that node. It applies to the methods for which {@link #isServedByOwner} holds.
      */
     public static final Metadata.Key<String> FORWARD_TO_HEADER =
             Metadata.Key.of("epochstore-forward-to", Metadata.ASCII_STRING_MARSHALLER);
@@ -23,6 +27,14 @@ public final class Routing {
     private static final int CONTAINER_ID_MASK = 0xFFFF;
 
     private Routing() {}
+
+    /** Returns whether {@code method} is addressed to the owner of a container. */
+    public static boolean isServedByOwner(MethodDescriptor<?, ?> method) {
+        return SegmentServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
+                || PinServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
+                || method.getFullMethodName()
+                        .equals(AdminServiceGrpc.getRunMaintenanceMethod().getFullMethodName());
+    }
 
     /** Returns the container of the segment called {@code name}. Stored data depends on this function. */
     public static int getContainerOfName(String name, int containerCount) {

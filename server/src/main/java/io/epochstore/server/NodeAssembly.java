@@ -32,6 +32,7 @@ import io.epochstore.server.rpc.AdminService;
 import io.epochstore.server.rpc.ClockHistoryExchange;
 import io.epochstore.server.rpc.PeerClient;
 import io.epochstore.server.rpc.PeerService;
+import io.epochstore.server.rpc.PinService;
 import io.epochstore.server.rpc.ReadComparison;
 import io.epochstore.server.rpc.RetentionBarrier;
 import io.epochstore.server.rpc.RoutingService;
@@ -137,6 +138,7 @@ public final class NodeAssembly {
                 forwarder.enableForwarding(
                         () -> ServerInterceptors.intercept(segmentService, new DirectCallRecorder(clientActivity))),
                 forwarder.enableForwarding(adminService),
+                forwarder.enableForwarding(new PinService(router)),
                 routingService,
                 peerService);
         this.agent = new ClusterAgent(

@@ -10,6 +10,7 @@ import io.epochstore.core.maintenance.gc.Collector;
 import io.epochstore.core.maintenance.gc.GarbageBacklog;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.maintenance.gc.Marker;
+import io.epochstore.core.maintenance.gc.PinRequests;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceHost;
 import io.epochstore.core.maintenance.retention.ExpiryClock;
@@ -83,6 +84,10 @@ final class BackgroundWork {
         marker.markAll();
         collector.collectAll();
         collector.verifyNoMarkSkipped();
+    }
+
+    PinRequests getPinRequests() {
+        return new PinRequests(context);
     }
 
     long createAuditToken() {

@@ -6,6 +6,8 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.maintenance.job.MaintenanceHost;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.write.checkpoint.Checkpointer;
@@ -42,6 +44,11 @@ record EpochMaintenanceHost(
     @Override
     public <T> T readDurable(Function<DurableVersion, T> query) {
         return context.readLatest(versions::getCurrent, query);
+    }
+
+    @Override
+    public MetadataView openTables(List<TableChunkDescriptor> tables) {
+        return versions.openTables(tables);
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.PinStore;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
@@ -199,6 +200,11 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
             effectiveToken.compareAndSet(0, background.createAuditToken());
             background.auditNow(minimumEpoch, effectiveToken.get());
         }));
+    }
+
+    @Override
+    public PinStore getPins() {
+        return new ContainerPinStore(action -> submitAcrossRenewals(owner -> owner.startMaintenance(action)));
     }
 
     @Override

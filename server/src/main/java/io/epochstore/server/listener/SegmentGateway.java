@@ -3,6 +3,7 @@ package io.epochstore.server.listener;
 import com.google.common.collect.ImmutableMap;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.protocol.CallHeaders;
+import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.AdminServiceGrpc;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
@@ -86,13 +87,6 @@ public final class SegmentGateway {
         this.budgets = budgets;
     }
 
-    /** Returns whether {@code method} is addressed to the owner of a container. */
-    public static boolean isForwardable(MethodDescriptor<?, ?> method) {
-        return SegmentServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
-                || method.getFullMethodName()
-                        .equals(AdminServiceGrpc.getRunMaintenanceMethod().getFullMethodName());
-    }
-
     public ListenerBudgets getBudgets() {
         return budgets;
     }
@@ -107,7 +101,7 @@ public final class SegmentGateway {
     CallAccess admitCall(CallStart call, CallMemory memory) throws StatusException {
         CallHeaders.checkClusterId(call.clusterId(), clusterId);
         Optional<Delegation> delegation = Optional.ofNullable(call.authorization())
-                .filter(_ -> isForwardable(call.method()))
+                .filter(_ -> Routing.isServedByOwner(call.method()))
                 .flatMap(Delegation::parseHeader);
         Caller caller = (delegation.isPresent()
                         ? security.authenticateDelegation(call.session(), delegation.get())

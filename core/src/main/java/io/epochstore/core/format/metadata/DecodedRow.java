@@ -49,6 +49,8 @@ public record DecodedRow(
             case PACKS -> codec.decodePack(row);
             case GARBAGE -> codec.decodeGarbage(row);
             case QUARANTINE -> codec.decodeQuarantine(row);
+            case PINS -> codec.decodePin(row);
+            case PINNED_KEYS -> codec.decodePinnedKey(row);
             case EXTENTS -> codec.decodeExtent(row);
             case DAMAGED_EXTENTS -> codec.decodeDamagedExtent(row);
         };

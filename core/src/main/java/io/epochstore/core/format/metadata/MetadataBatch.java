@@ -13,6 +13,7 @@ import io.epochstore.core.format.table.WriteBatch;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Changes to one version of the tables. Its reads see its own writes. Changes of packs and garbage may block. Not thread-safe. */
@@ -202,6 +203,77 @@ public final class MetadataBatch extends MetadataView {
 
     public void putQuarantine(QuarantineRow row) {
         changes.put(row.encode());
+    }
+
+    /** Adds or replaces a pin. It cannot keep a chunk that an earlier version marks, whose DELETE may be in flight. */
+    public void putPin(PinRow pin) {
+        checkArgument(pin.pinId() != PinRow.QUARANTINE_ID, "pinId %s is that of the quarantine", pin.pinId());
+        changes.put(pin.encode());
+    }
+
+    /** Lists {@code key} under the existing pin {@code pinId}, unless it is listed. Blocks. */
+    public void pinKey(long pinId, ChunkKey key, String reason) {
+        if (pinId == PinRow.QUARANTINE_ID) {
+            if (!isQuarantined(key)) {
+                putQuarantine(new QuarantineRow(key, /* permanent= */ false, reason));
+            }
+        } else if (getPinnedKey(pinId, key).isEmpty()) {
+            changes.put(new PinnedKeyRow(pinId, key, /* marked= */ false, 0, reason).encode());
+            putPin(getPin(pinId).orElseThrow().addTotals(1, 0));
+        }
+    }
+
+    /** Lists the keys of {@code sizesByKey}, whose marks the caller removes, under the existing pin {@code pinId}. Blocks. */
+    public void deferMarks(long pinId, Map<ChunkKey, Long> sizesByKey) {
+        if (pinId == PinRow.QUARANTINE_ID) {
+            return;
+        }
+        PinRow pin = getPin(pinId).orElseThrow();
+        for (Map.Entry<ChunkKey, Long> mark : sizesByKey.entrySet()) {
+            Optional<PinnedKeyRow> listed = getPinnedKey(pinId, mark.getKey());
+            if (listed.filter(PinnedKeyRow::marked).isEmpty()) {
+                String reason = listed.map(PinnedKeyRow::reason).orElse("");
+                changes.put(
+                        new PinnedKeyRow(pinId, mark.getKey(), /* marked= */ true, mark.getValue(), reason).encode());
+                pin = pin.addTotals(listed.isPresent() ? 0 : 1, mark.getValue());
+            }
+        }
+        putPin(pin);
+    }
+
+    /** Ends the pin {@code pinId}, if it exists. The collector then removes its keys. Blocks. */
+    public void releasePin(long pinId) {
+        getPin(pinId).ifPresent(pin -> putReleasedPin(pin.withRelease()));
+    }
+
+    /**
+     * Removes up to {@code maxRows} keys of a released pin, and returns the deferred marks among them to the garbage queue. Any other
+     * key may be referenced, so it is left to the audit. Blocks.
+     */
+    public void removeReleasedKeys(long pinId, int maxRows, long timeMillis) {
+        getPin(pinId).filter(PinRow::released).ifPresent(pin -> {
+            List<PinnedKeyRow> keys = scanPinnedKeys(pinId).limit(maxRows).toList();
+            for (PinnedKeyRow row : keys) {
+                changes.delete(PinnedKeyRow.encodeKey(pinId, row.key()));
+                if (row.marked()) {
+                    addGarbage(row.key(), row.sizeBytes(), timeMillis);
+                }
+            }
+            // A repair can lose listed keys, so only a full batch shows that some may remain.
+            putReleasedPin(pin.addTotals(
+                    keys.size() < maxRows ? -pin.keyCount() : -Math.min(keys.size(), pin.keyCount() - 1),
+                    -Math.min(
+                            pin.retainedBytes(),
+                            keys.stream().mapToLong(PinnedKeyRow::sizeBytes).sum())));
+        });
+    }
+
+    private void putReleasedPin(PinRow pin) {
+        if (pin.keyCount() == 0 && pin.pinId() != PinRow.QUARANTINE_ID) {
+            changes.delete(Table.PINS.encodeKey(pin.pinId()));
+        } else {
+            putPin(pin);
+        }
     }
 
     /** Appends {@code key} to the garbage queue. */

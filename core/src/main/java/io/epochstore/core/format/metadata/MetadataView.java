@@ -340,6 +340,48 @@ public sealed class MetadataView permits MetadataBatch {
         return scanTable(Table.QUARANTINE).map(codec::decodeQuarantine);
     }
 
+    /** Scans the pins, released ones included. The quarantine comes first, unless it is empty. */
+    public Stream<PinRow> scanPins() {
+        return Stream.concat(
+                scanTable(Table.QUARANTINE).limit(1).map(_ -> PinRow.QUARANTINE),
+                scanTable(Table.PINS).map(codec::decodePin));
+    }
+
+    /** Returns the pin, which may be released. */
+    public Optional<PinRow> getPin(long pinId) {
+        return pinId == PinRow.QUARANTINE_ID
+                ? Optional.of(PinRow.QUARANTINE)
+                : rows.get(Table.PINS.encodeKey(pinId)).map(codec::decodePin);
+    }
+
+    /** Scans the keys that are listed under a pin. */
+    public Stream<PinnedKeyRow> scanPinnedKeys(long pinId) {
+        return pinId == PinRow.QUARANTINE_ID
+                ? scanQuarantine().map(PinnedKeyRow::of)
+                : rows.scan(Table.PINNED_KEYS.encodeKey(pinId), Table.PINNED_KEYS.getEnd(pinId))
+                        .map(codec::decodePinnedKey);
+    }
+
+    Optional<PinnedKeyRow> getPinnedKey(long pinId, ChunkKey key) {
+        return rows.get(PinnedKeyRow.encodeKey(pinId, key)).map(codec::decodePinnedKey);
+    }
+
+    /** Returns whether {@link #isPinned(PinRow, ChunkKey)} holds for any pin. */
+    public boolean isPinned(ChunkKey key) {
+        return scanPins().anyMatch(pin -> isPinned(pin, key));
+    }
+
+    /** Returns whether {@code key} is listed under {@code pin}, or is in its epochs. The tables of a pinned version are not read. */
+    public boolean isPinned(PinRow pin, ChunkKey key) {
+        if (pin.pinId() == PinRow.QUARANTINE_ID) {
+            return isQuarantined(key);
+        }
+        return (!pin.released()
+                        && pin.selector() instanceof PinSelector.EarlierEpochs(long endEpoch)
+                        && key.epoch() < endEpoch)
+                || (pin.keyCount() > 0 && getPinnedKey(pin.pinId(), key).isPresent());
+    }
+
     private Stream<Row> scanTable(Table table, long... firstKeyFields) {
         return rows.scan(table.encodeKey(firstKeyFields), table.getEnd());
     }

@@ -315,6 +315,14 @@ public final class RowCodec {
         return decodeValue(row, value -> QuarantineRow.readFrom(value, containerId));
     }
 
+    public PinRow decodePin(Row row) {
+        return decodeValue(row, value -> PinRow.readFrom(row.getKey(), value, containerId));
+    }
+
+    public PinnedKeyRow decodePinnedKey(Row row) {
+        return decodeValue(row, value -> PinnedKeyRow.readFrom(row.getKey(), value, containerId));
+    }
+
     private <T> T decodeValue(Row row, Function<BinaryReader, T> decoder) {
         var reader = new BinaryReader(sourceName, row.getValue());
         try {

@@ -28,7 +28,9 @@ public enum Table {
     RETENTION_QUEUE(14),
 
     /** An index of the retention queue by segment, without the entries that are due immediately. */
-    RETENTION_TIMES(15);
+    RETENTION_TIMES(15),
+    PINS(20),
+    PINNED_KEYS(21);
 
     private static final List<Table> ALL = List.of(values());
 

@@ -21,8 +21,10 @@ import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.runtime.Scheduler;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -51,7 +53,7 @@ public final class KeyClassifier {
             .maximumSize(MAX_CACHED_EPOCHS)
             .build();
     private volatile @Nullable Boolean hasDamagedExtents;
-    private volatile @Nullable Boolean hasQuarantinedKeys;
+    private volatile @Nullable List<PinRow> cachedPins;
 
     public KeyClassifier(ContainerStore store, JournalState journal, MetadataView rows, Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -77,7 +79,7 @@ public final class KeyClassifier {
         if (journal.isMarked(key)) {
             return KeyStatus.MARKED;
         }
-        if (isQuarantined(key)) {
+        if (isPinned(key)) {
             return KeyStatus.QUARANTINED;
         }
         return key instanceof LogKey copy && mayBeSealOfLostRecord(copy) ? KeyStatus.PERMANENT : KeyStatus.UNREFERENCED;
@@ -143,14 +145,14 @@ public final class KeyClassifier {
         return anyDamaged && rows.isReferenced(slot);
     }
 
-    /** Each takeover can leave dozens of seals for the audit, and the quarantine is usually empty, so one scan replaces their lookups. */
-    private boolean isQuarantined(ChunkKey key) {
-        Boolean anyQuarantined = hasQuarantinedKeys;
-        if (anyQuarantined == null) {
-            anyQuarantined = rows.scanQuarantine().findFirst().isPresent();
-            hasQuarantinedKeys = anyQuarantined;
+    /** Each takeover can leave dozens of seals for the audit, and there is usually no pin, so one scan replaces their lookups. */
+    private boolean isPinned(ChunkKey key) {
+        List<PinRow> pins = cachedPins;
+        if (pins == null) {
+            pins = rows.scanPins().toList();
+            cachedPins = pins;
         }
-        return anyQuarantined && rows.isQuarantined(key);
+        return pins.stream().anyMatch(pin -> rows.isPinned(pin, key));
     }
 
     private static KeyStatus classifyReference(boolean referenced) {

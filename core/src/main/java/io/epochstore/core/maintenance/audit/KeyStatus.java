@@ -10,7 +10,7 @@ public enum KeyStatus {
     INTENDED,
     /** Unreferenced, and marked by the journal. */
     MARKED,
-    /** Unreferenced, and kept by a repair. */
+    /** Unreferenced, and kept by a pin. */
     QUARANTINED,
     /** No version can reference it again. It is an orphan, unless a row of the garbage queue marks it. */
     UNREFERENCED,

@@ -9,6 +9,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.Counter;
+import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.QuarantineRow;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
@@ -65,6 +66,7 @@ public final class Collector {
     private final BatchBudget.Job batches;
     private final MaintenanceLoop loop;
     private final SlotInspector inspector;
+    private final PinKeeper pins;
     private final AtomicLong collectedCount = new AtomicLong();
     private volatile GarbageBacklog backlog = GarbageBacklog.EMPTY;
 
@@ -89,12 +91,16 @@ public final class Collector {
         FULL
     }
 
+    /** Marks, and the pins that their version has for them. */
+    private record PinnedBatch(DeletionBatch batch, Map<ChunkKey, Long> pinIds) {}
+
     public Collector(MaintenanceContext context, GcSettings settings, BatchBudget budget) {
         this.context = context;
         this.settings = settings;
         this.batches = budget.new Job();
         this.loop = new MaintenanceLoop("collection", context);
         this.inspector = new SlotInspector(context);
+        this.pins = new PinKeeper(context, loop);
     }
 
     public void start() {
@@ -109,6 +115,7 @@ public final class Collector {
     public void collectAll() {
         loop.runExclusively(() -> {
             nextSequence = 0;
+            while (pins.removeEndedPins(settings.batchSize())) {}
             // The journal comes first, because its marks can move to the tables.
             collectCurrentJournalMarks();
             collectCurrentTableMarks();
@@ -145,7 +152,8 @@ public final class Collector {
     private Duration runPass() {
         long previousCount = collectedCount.get();
         try {
-            return collectBatch(this::isReachable) == BatchResult.FULL ? Duration.ZERO : drawInterval();
+            boolean hasEndedPins = pins.removeEndedPins(settings.batchSize());
+            return collectBatch(this::isReachable) == BatchResult.FULL || hasEndedPins ? Duration.ZERO : drawInterval();
         } catch (ObjectStoreException failure) {
             if (!failure.isRetryable() || collectedCount.get() == previousCount) {
                 throw failure;
@@ -237,14 +245,21 @@ public final class Collector {
         }
         // Recording a batch adds journal records and table chunks, with which a small limit would never catch up.
         int maxJournalKeys = Math.max(maxRows, ObjectStore.MAX_DELETE_KEYS);
-        DeletionBatch batch = context.host()
-                .readDurable(version -> DeletionBatch.readMarks(
-                        version,
-                        maxJournalKeys,
-                        nextSequence,
-                        maxRows,
-                        isDeletable,
-                        key -> failedBuckets.contains(locateKey(key))));
+        PinnedBatch marks = context.host().readDurable(version -> {
+            DeletionBatch read = DeletionBatch.readMarks(
+                    version,
+                    maxJournalKeys,
+                    nextSequence,
+                    maxRows,
+                    isDeletable,
+                    key -> failedBuckets.contains(locateKey(key)));
+            return new PinnedBatch(read, pins.findPins(version, read.listKeys()));
+        });
+        DeletionBatch batch = marks.batch();
+        if (!marks.pinIds().isEmpty()) {
+            pins.deferMarks(batch, marks.pinIds());
+            return BatchResult.FULL;
+        }
         if (batch.isEmpty() && nextSequence == 0) {
             return BatchResult.EMPTY;
         }
@@ -305,10 +320,7 @@ public final class Collector {
     private void quarantineMarks(DeletionBatch marks, Function<ChunkKey, String> getReason) {
         loop.commitTransaction(Urgency.IMMEDIATE, transaction -> {
             marks.removeMarks(transaction);
-            marks.listKeys()
-                    .forEach(key -> transaction
-                            .rows()
-                            .putQuarantine(new QuarantineRow(key, /* permanent= */ false, getReason.apply(key))));
+            marks.listKeys().forEach(key -> transaction.rows().pinKey(PinRow.QUARANTINE_ID, key, getReason.apply(key)));
         });
     }
 

@@ -8,7 +8,9 @@ import io.epochstore.core.write.checkpoint.DurableVersion;
 import io.epochstore.core.write.checkpoint.Transaction;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -76,6 +78,18 @@ record DeletionBatch(DurableVersion version, List<ChunkKey> journalKeys, List<Ga
         return Stream.concat(journalKeys.stream(), rows.stream().map(GarbageRow::key))
                 .distinct()
                 .toList();
+    }
+
+    /** Returns the size that the marks state for each key, which for a key in the journal is the mean of its range. */
+    Map<ChunkKey, Long> getSizesByKey() {
+        Map<ChunkKey, Long> sizes = new LinkedHashMap<>();
+        for (ChunkKey key : journalKeys) {
+            version.journal().garbage().stream()
+                    .filter(range -> range.contains(key))
+                    .forEach(range -> sizes.put(key, range.sizeBytes() / range.count()));
+        }
+        rows.forEach(row -> sizes.merge(row.key(), row.sizeBytes(), Math::max));
+        return sizes;
     }
 
     DeletionBatch retainKeys(Set<String> keys) {

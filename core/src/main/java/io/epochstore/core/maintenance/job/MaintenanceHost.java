@@ -2,6 +2,8 @@ package io.epochstore.core.maintenance.job;
 
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.write.checkpoint.DurableVersion;
 import io.epochstore.core.write.checkpoint.SegmentOffset;
 import io.epochstore.core.write.checkpoint.Transaction;
@@ -22,6 +24,9 @@ public interface MaintenanceHost {
 
     /** Runs the blocking {@code query} on the latest version, and again if a merge has removed one of its tables. */
     <T> T readDurable(Function<DurableVersion, T> query);
+
+    /** Returns the rows of {@code tables}, which a pin keeps. Makes no request. */
+    MetadataView openTables(List<TableChunkDescriptor> tables);
 
     /** Returns a future that completes when a version after {@code version} is durable. */
     CompletableFuture<Void> whenSuperseded(DurableVersion version);

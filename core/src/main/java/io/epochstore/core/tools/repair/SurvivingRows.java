@@ -101,6 +101,7 @@ final class SurvivingRows {
                         .forEach(row -> garbage.put(row.key(), row));
             case QUARANTINE ->
                 entry.streamValues().limit(1).map(codec::decodeQuarantine).forEach(quarantine::add);
+            case PINS, PINNED_KEYS -> {} // A backup that loses its pin fails, and the audit finds the keys.
             case PENDING_MARKS, EXTENTS, DAMAGED_EXTENTS -> {} // The rebuild of the extents replaces these.
             case RETENTION_QUEUE, RETENTION_TIMES -> {} // Without their counter, the next owner rebuilds them.
         }

@@ -79,6 +79,11 @@ final class Publication implements Transaction {
     }
 
     @Override
+    public JournalState getBaseVersion() {
+        return base.journal();
+    }
+
+    @Override
     public void publishIntent(ChunkKey key) {
         edits.add(new JournalEdit.PublishIntent(key));
     }

@@ -1,5 +1,6 @@
 package io.epochstore.core.write.checkpoint;
 
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.metadata.MetadataBatch;
 
@@ -11,6 +12,9 @@ import io.epochstore.core.format.metadata.MetadataBatch;
 public interface Transaction {
     /** Returns the durable rows, overlaid with all changes that will be published together with this transaction. */
     MetadataBatch rows();
+
+    /** Returns the latest durable version when the publication began. No other publication follows it before this one. */
+    JournalState getBaseVersion();
 
     /** Resolves the intent of a chunk that {@link #rows()} now references or marks. */
     void publishIntent(ChunkKey key);

@@ -7,6 +7,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.table.TableStore;
@@ -64,6 +65,11 @@ public final class VersionSet {
         return latest.version().journal().offset() > version.journal().offset()
                 ? CompletableFuture.completedFuture(null)
                 : latest.superseded();
+    }
+
+    /** Returns the rows of {@code tables}, which may be those of an earlier version. Makes no request. */
+    public MetadataView openTables(List<TableChunkDescriptor> tables) {
+        return new MetadataView(context.store().containerId(), tableStore.openView(tables));
     }
 
     PackKey allocatePackKey() {
@@ -146,7 +152,7 @@ public final class VersionSet {
         }
         MetadataView tables = previous.version().metadata();
         if (!newState.tables().equals(oldState.tables())) {
-            tables = new MetadataView(newState.containerId(), tableStore.openView(newState.tables()));
+            tables = openTables(newState.tables());
         }
         var next = new Current(new DurableVersion(newState, tables), new CompletableFuture<>());
         state.installTables(tables, newState::isLiveLog);

@@ -6,7 +6,6 @@ import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.listener.AccessInterceptor;
-import io.epochstore.server.listener.SegmentGateway;
 import io.epochstore.server.listener.ServiceDefinitions;
 import io.grpc.BindableService;
 import io.grpc.ManagedChannel;
@@ -51,7 +50,7 @@ public final class CallForwarder {
             Metadata headers,
             ServerCallHandler<InputStream, InputStream> local) {
         String targetId = headers.get(Routing.FORWARD_TO_HEADER);
-        if (targetId == null || targetId.equals(nodeId) || !SegmentGateway.isForwardable(call.getMethodDescriptor())) {
+        if (targetId == null || targetId.equals(nodeId) || !Routing.isServedByOwner(call.getMethodDescriptor())) {
             return local.startCall(call, headers);
         }
         if (AccessInterceptor.getCallAccess().forwarded()) {
