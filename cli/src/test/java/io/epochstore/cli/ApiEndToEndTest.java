@@ -9,13 +9,14 @@ import io.epochstore.client.AdminClient;
 import io.epochstore.client.AppendResult;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.OutcomeUnknownException;
 import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentOutputStream;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.client.Subscription;
-import io.epochstore.knownbug.KnownBug;
+import io.epochstore.client.WriterDigest;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.AppendHeader;
@@ -39,6 +40,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -198,6 +200,7 @@ class ApiEndToEndTest {
 
         SegmentWriter resumed =
                 client.resumeWriter(segmentId, writer.getWriterId(), 1).join();
+        resumed.verifyReplay(WriterDigest.EMPTY, Stream.generate(() -> PAYLOAD).iterator());
         var results = Stream.generate(() -> resumed.append(PAYLOAD))
                 .limit(appendCount + 1)
                 .toList();
@@ -216,15 +219,60 @@ class ApiEndToEndTest {
 
         var expiredResend = resumed.append(otherPayload);
         var _ = resumed.append(PAYLOAD);
-        var lastResend = resumed.append(otherPayload);
+        var _ = resumed.append(PAYLOAD);
         var newAppend = resumed.append(otherPayload);
 
-        assertRefused(lastResend, ErrorReason.RESEND_MISMATCH);
-        assertRefused(newAppend, ErrorReason.RESEND_MISMATCH);
+        assertThatThrownBy(expiredResend::join).cause().isInstanceOf(OutcomeUnknownException.class);
+        assertRefused(newAppend, ErrorReason.SEQUENCE_EXPIRED);
+        assertThatThrownBy(resumed::close).isInstanceOf(OutcomeUnknownException.class);
+
+        SegmentWriter resumedAtLast =
+                client.resumeWriter(segmentId, writer.getWriterId(), 3).join();
+        Stream.of(resumedAtLast.append(otherPayload), resumedAtLast.append(otherPayload))
+                .forEach(append -> assertRefused(append, ErrorReason.RESEND_MISMATCH));
         assertThat(client.getSegmentInfo(segmentId).join().length()).isEqualTo(27);
-        KnownBug.expectFailure(
-                "bug-expired-resend-not-compared",
-                () -> assertThat(expiredResend).isCompletedExceptionally());
+    }
+
+    @Test
+    void digestVerifiesReplayOfTruncatedAppendsOnAnotherNode() {
+        ByteString second = ByteString.copyFromUtf8("second");
+        ByteString third = ByteString.copyFromUtf8("third!");
+        Stream.of(second, third).forEach(payload -> writer.append(payload).join());
+        client.truncateSegment(segmentId, 21).join();
+        cluster.moveSegment(segmentId);
+        WriterDigest confirmed = WriterDigest.EMPTY.add(PAYLOAD);
+        SegmentWriter reopened =
+                client.openWriter(segmentId, writer.getWriterId()).join();
+
+        assertReplayRefused(reopened, confirmed, List.of(third, third), ErrorReason.RESEND_MISMATCH);
+        assertReplayRefused(reopened, confirmed, List.of(third, second), ErrorReason.RESEND_MISMATCH);
+        assertReplayRefused(
+                reopened, WriterDigest.EMPTY.add(third), List.of(second, third), ErrorReason.RESEND_MISMATCH);
+        assertReplayRefused(reopened, confirmed, List.of(second), ErrorReason.INVALID_ARGUMENT);
+        assertReplayRefused(reopened, reopened.getDigestAtOpen().add(third), List.of(), ErrorReason.SEQUENCE_GAP);
+        Iterator<ByteString> replay = List.of(second, third, PAYLOAD).iterator();
+        reopened.verifyReplay(confirmed, replay);
+
+        assertThat(reopened.append(replay.next()).join()).isEqualTo(new AppendResult(4, 21));
+    }
+
+    @Test
+    void expiredResendThatDiffersFromVerifiedReplayFails() {
+        writer.append(PAYLOAD).join();
+        SegmentWriter resumed =
+                client.resumeWriter(segmentId, writer.getWriterId(), 1).join();
+        resumed.verifyReplay(WriterDigest.EMPTY, List.of(PAYLOAD, PAYLOAD).iterator());
+
+        assertThatThrownBy(resumed.append(ByteString.copyFromUtf8("987654321"))::join)
+                .cause()
+                .isInstanceOf(OutcomeUnknownException.class);
+    }
+
+    private static void assertReplayRefused(
+            SegmentWriter verifier, WriterDigest previous, List<ByteString> payloads, ErrorReason expectedReason) {
+        assertRefused(
+                CompletableFuture.runAsync(() -> verifier.verifyReplay(previous, payloads.iterator()), Runnable::run),
+                expectedReason);
     }
 
     @Test

@@ -8,8 +8,8 @@ package io.epochstore.client;
  */
 public record AppendResult(long sequence, long offset) {
     /**
-     * The offset of a resent append that is durable, but whose offset the node dropped after an earlier writer had
-     * completed its future. Only a writer from {@link EpochstoreClient#resumeWriter} can return it.
+     * The offset of a resent append that {@link SegmentWriter#verifyReplay} has proven to be stored, but whose offset the
+     * node dropped after an earlier writer had completed its future.
      */
     public static final long UNKNOWN_OFFSET = -1;
 }

@@ -200,7 +200,8 @@ final class ContainerAppendQueue {
             return;
         }
         ErrorDetail error = reply.getError();
-        boolean applied = !reply.hasError() || error.getReason() == ErrorReason.SEQUENCE_EXPIRED;
+        boolean applied = !reply.hasError()
+                || (error.getReason() == ErrorReason.SEQUENCE_EXPIRED && append.writer.isVerifiedResend(append));
         if (!applied && !Errors.isAmbiguous(error)) {
             append.ambiguousAttemptCount--;
         }

@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 /**
  * The client stopped retrying a mutation that may have taken effect, or still may. The cause states why it stopped.
- * To resolve an append, send it again through {@link EpochstoreClient#resumeWriter}.
+ * To resolve an append, send it again through {@link EpochstoreClient#resumeWriter}. If the cause is
+ * {@code SEQUENCE_EXPIRED}, only {@link SegmentWriter#verifyReplay} resolves it.
  */
 public final class OutcomeUnknownException extends EpochstoreException {
     private static final long serialVersionUID = 1;

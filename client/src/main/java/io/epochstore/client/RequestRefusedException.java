@@ -31,11 +31,13 @@ public final class RequestRefusedException extends EpochstoreException {
     /**
      * Returns the segment's length with {@link ErrorReason#OFFSET_MISMATCH} and {@link ErrorReason#OFFSET_OUT_OF_RANGE},
      * its start offset with {@link ErrorReason#OFFSET_TRUNCATED}, the stored append's offset with
-     * {@link ErrorReason#RESEND_MISMATCH}, and otherwise empty.
+     * {@link ErrorReason#RESEND_MISMATCH} of a single append, and otherwise empty.
      */
     public OptionalLong getOffset() {
         return switch (reason) {
-            case OFFSET_MISMATCH, OFFSET_OUT_OF_RANGE, OFFSET_TRUNCATED, RESEND_MISMATCH -> OptionalLong.of(offset);
+            case OFFSET_MISMATCH, OFFSET_OUT_OF_RANGE, OFFSET_TRUNCATED -> OptionalLong.of(offset);
+            case RESEND_MISMATCH ->
+                offset == AppendResult.UNKNOWN_OFFSET ? OptionalLong.empty() : OptionalLong.of(offset);
             default -> OptionalLong.empty();
         };
     }

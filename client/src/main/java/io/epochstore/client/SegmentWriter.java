@@ -8,6 +8,7 @@ import io.epochstore.client.frame.PayloadParts;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.lang.ref.Reference;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,27 @@ public final class SegmentWriter implements AutoCloseable {
     /** Returns the sequence of the last append that this writer id had applied when it was opened, or 0. */
     public long getLastSequenceAtOpen() {
         return session.lastSequenceAtOpen;
+    }
+
+    /** Returns the digest of the appends up to {@link #getLastSequenceAtOpen}, to which later payloads can be added. */
+    public WriterDigest getDigestAtOpen() {
+        return new WriterDigest(session.lastSequenceAtOpen, session.digestValueAtOpen);
+    }
+
+    /**
+     * Verifies that the appends after {@code previous}, up to {@link #getLastSequenceAtOpen}, are stored with the first
+     * of {@code payloads}, however old they are. It consumes exactly those, and makes no request.
+     *
+     * <p>A writer from {@link EpochstoreClient#openWriter(long, UUID)} then appends the remaining payloads. One from
+     * {@link EpochstoreClient#resumeWriter} resends the verified ones first, and keeps 8 bytes for each until it has.
+     *
+     * @throws RequestRefusedException with {@link ErrorReason#RESEND_MISMATCH} if a payload or {@code previous} differs,
+     *     {@link ErrorReason#INVALID_ARGUMENT} if {@code payloads} ends too early, {@link ErrorReason#SEQUENCE_GAP} if
+     *     {@code previous} is beyond the last stored append, and {@link ErrorReason#SEQUENCE_EXPIRED} if it precedes the
+     *     node's digest. The writer remains usable
+     */
+    public void verifyReplay(WriterDigest previous, Iterator<ByteString> payloads) {
+        session.setVerifiedReplay(VerifiedReplay.verifyPayloads(session, previous, payloads, getNextSequence()));
     }
 
     /** Returns the sequence that the next append will get. */

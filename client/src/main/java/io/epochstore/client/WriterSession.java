@@ -36,6 +36,11 @@ final class WriterSession {
     final UUID writerId;
     final long generation;
     final long lastSequenceAtOpen;
+    final long digestValueAtOpen;
+
+    /** The node's digest covers the appends after this sequence. */
+    final long digestStartSequence;
+
     final AppendBuffer.Account bufferAccount;
 
     private final AppendPipeline pipeline;
@@ -79,6 +84,7 @@ final class WriterSession {
     private volatile long deliveredSequence;
 
     private volatile @Nullable Failure failure;
+    private volatile VerifiedReplay verifiedReplay = VerifiedReplay.NONE;
 
     WriterSession(AppendPipeline pipeline, long segmentId, UUID writerId, OpenWriterReply opened, long firstSequence) {
         this.pipeline = pipeline;
@@ -88,6 +94,8 @@ final class WriterSession {
         this.writerId = writerId;
         this.generation = opened.getGeneration();
         this.lastSequenceAtOpen = opened.getLastSequence();
+        this.digestValueAtOpen = opened.getDigest();
+        this.digestStartSequence = opened.getLastSequence() - opened.getDigestAppendCount();
         this.acknowledgedSequence = firstSequence - 1;
         this.resolvedSequence = new SequenceWatermark(firstSequence - 1);
         this.deliveringSequence = new SequenceWatermark(firstSequence - 1);
@@ -98,6 +106,15 @@ final class WriterSession {
     @Nullable
     Failure getFailure() {
         return failure;
+    }
+
+    /** Thread-safe. */
+    void setVerifiedReplay(VerifiedReplay replay) {
+        verifiedReplay = replay;
+    }
+
+    boolean isVerifiedResend(PendingAppend append) {
+        return verifiedReplay.contains(append);
     }
 
     /**
@@ -241,6 +258,9 @@ final class WriterSession {
         PendingAppend append = window.remove();
         windowBytes -= append.sizeBytes;
         acknowledgedSequence = append.sequence;
+        if (acknowledgedSequence == lastSequenceAtOpen) {
+            verifiedReplay = VerifiedReplay.NONE;
+        }
         resolveAppend(append, () -> {
             deliveringSequence.advanceTo(append.sequence);
             append.result.complete(new AppendResult(append.sequence, offset));

@@ -179,13 +179,29 @@ class SegmentWriterTest extends ScriptedClusterFixture {
         var results = submitAppends(open.join(), 2);
 
         var received = nodeA.takeAppends(2);
-        received.get(0).refuse(ErrorReason.SEQUENCE_EXPIRED);
+        received.get(0).acknowledge(81);
         received.get(1).acknowledge(90);
 
         assertThat(received.get(0).header().getAcknowledgedSequence()).isEqualTo(3);
         assertThat(results)
                 .extracting(CompletableFuture::join)
-                .containsExactly(new AppendResult(4, AppendResult.UNKNOWN_OFFSET), new AppendResult(5, 90));
+                .containsExactly(new AppendResult(4, 81), new AppendResult(5, 90));
+    }
+
+    @Test
+    void nodeWithoutDigestVerifiesNoReplay() throws Exception {
+        var open = client.resumeWriter(SEGMENT_ID, UUID.randomUUID(), 1);
+        acceptOpen(nodeA, 1);
+
+        assertThatThrownBy(() -> open.join()
+                        .verifyReplay(WriterDigest.EMPTY, List.of(PAYLOAD).iterator()))
+                .isInstanceOfSatisfying(
+                        RequestRefusedException.class,
+                        refusal -> assertThat(refusal.getReason()).isEqualTo(ErrorReason.SEQUENCE_EXPIRED));
+        var results = submitAppends(open.join(), 1);
+        nodeA.takeAppend().refuse(ErrorReason.SEQUENCE_EXPIRED);
+
+        assertFailed(results.get(0), OutcomeUnknownException.class);
     }
 
     @Test

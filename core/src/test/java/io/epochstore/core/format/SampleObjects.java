@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.ImmutableLongArray;
+import io.epochstore.core.api.AppendDigest;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.chunk.ChunkBuilder;
@@ -167,7 +168,8 @@ record SampleObjects(long base) {
                 ImmutableLongArray.of(base + 2, base + 5),
                 formatVersion == 1
                         ? ImmutableLongArray.of()
-                        : ImmutableLongArray.of(WriterRow.computeFingerprint(4, -7)));
+                        : ImmutableLongArray.of(WriterRow.computeFingerprint(4, -7)),
+                formatVersion < 6 ? AppendDigest.EMPTY : new AppendDigest(base, -8));
     }
 
     ExtentRow getExtent() {

@@ -2,6 +2,7 @@ package io.epochstore.core.simulation;
 
 import com.google.common.collect.Lists;
 import io.epochstore.core.api.Append;
+import io.epochstore.core.api.AppendDigest;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.OpenedWriter;
@@ -51,6 +52,7 @@ final class WriterClient {
     private long lastGeneration;
     private long openToken;
     private long acknowledgedSequence;
+    private AppendDigest acknowledgedDigest = AppendDigest.EMPTY;
     private long lastEndOffset;
     private boolean writable = true;
     private boolean removalRequested;
@@ -151,6 +153,12 @@ final class WriterClient {
                     generation = OptionalLong.of(lastGeneration);
                     // Later sequences get new content, so an append of a fenced generation would be detected.
                     pending.removeIf(payload -> payload.sequence() > opened.lastSequence());
+                    if (!opened.digest()
+                            .equals(pending.stream()
+                                    .map(WriterClient::computeDigest)
+                                    .reduce(acknowledgedDigest, AppendDigest::plus))) {
+                        recordLostState(outcome);
+                    }
                 }
                 case Outcome.Failure<OpenedWriter> failure -> handleRejection(failure);
             }
@@ -202,6 +210,7 @@ final class WriterClient {
                     handleRejection(failure);
                     return;
                 }
+                acknowledgedDigest = acknowledgedDigest.plus(computeDigest(pending.getFirst()));
                 lastEndOffset = outcome.getOrThrow() + pending.removeFirst().length();
                 acknowledgedSequence++;
             }
@@ -245,6 +254,14 @@ final class WriterClient {
 
             return outcomes;
         });
+    }
+
+    private static AppendDigest computeDigest(Payload payload) {
+        byte[] bytes = payload.generateBytes();
+        return new AppendDigest(
+                1,
+                AppendDigest.computeTerm(
+                        payload.sequence(), bytes.length, Checksums.computeCrc32c(bytes, 0, bytes.length)));
     }
 
     private Append buildAppend(Payload payload) {

@@ -1,10 +1,12 @@
 package io.epochstore.server.simulation;
 
+import com.google.protobuf.ByteString;
 import io.epochstore.client.AppendResult;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.EpochstoreException;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentWriter;
+import io.epochstore.client.WriterDigest;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.Append;
@@ -12,6 +14,7 @@ import io.epochstore.server.simulation.History.Call;
 import io.epochstore.server.simulation.History.Flush;
 import io.epochstore.simulator.RandomChoices;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -74,10 +77,22 @@ final class WriterScenario {
         if (!unconfirmed.isEmpty()) {
             awaitWriter(segmentId, client.resumeWriter(segmentId, writerId, acknowledgedSequence + 1))
                     .ifPresent(writer -> {
+                        verifyReplay(writer, payloads.size() - unconfirmed.size());
                         unconfirmed.forEach(payload -> submitAppend(writer, payload, true));
                         awaitDurability(writer::close);
                     });
         }
+    }
+
+    private void verifyReplay(SegmentWriter writer, int confirmedCount) {
+        Iterator<ByteString> replay = payloads.stream()
+                .map(payload -> Payload.createBytes(payload.id(), payload.length()))
+                .iterator();
+        WriterDigest confirmed = WriterDigest.EMPTY;
+        while (confirmed.sequence() < confirmedCount) {
+            confirmed = confirmed.add(replay.next());
+        }
+        writer.verifyReplay(confirmed, replay);
     }
 
     private Optional<SegmentWriter> awaitWriter(long segmentId, CompletableFuture<SegmentWriter> writer) {

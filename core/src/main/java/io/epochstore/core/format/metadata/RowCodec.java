@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.epochstore.core.api.AppendDigest;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.BinaryReader;
@@ -23,6 +24,7 @@ import java.util.function.Function;
 /** Converts between typed rows and the byte-array rows of one container. Thread-safe. */
 public final class RowCodec {
     private static final int WRITER_FINGERPRINTS_TAG = 1;
+    private static final int WRITER_DIGEST_TAG = 2;
     private static final int SEGMENT_SUSPENSION_TAG = 5;
     private static final int PACK_PAGE_KEY_BYTES = 1 + 4 * Long.BYTES;
 
@@ -153,25 +155,41 @@ public final class RowCodec {
                     WRITER_FINGERPRINTS_TAG,
                     field -> writer.recentFingerprints().forEach(field::writeVarLong));
         }
+        AppendDigest digest = writer.digest();
+        if (digest.appendCount() > 0) {
+            TaggedFields.writeField(
+                    value,
+                    WRITER_DIGEST_TAG,
+                    field -> field.writeVarLong(digest.appendCount()).writeLong(digest.value()));
+        }
         return new Row(encodeWriterKey(writer.getKey()), value.toByteArray());
     }
 
     public WriterRow decodeWriter(Row row) {
         byte[] key = row.getKey();
-        return decodeValue(
-                row,
-                value -> new WriterRow(
-                        Table.decodeField(key, 0),
-                        new UUID(Table.decodeField(key, 1), Table.decodeField(key, 2)),
-                        value.readVarLong(),
-                        value.readLong(),
-                        value.readVarLong(),
-                        value.readVarLong(),
-                        value.readVarLong(),
-                        readRecentOffsets(value),
-                        TaggedFields.readFrom(value, WRITER_FINGERPRINTS_TAG)
-                                .readField(WRITER_FINGERPRINTS_TAG, RowCodec::readFingerprints)
-                                .orElse(ImmutableLongArray.of())));
+        return decodeValue(row, value -> {
+            long generation = value.readVarLong();
+            long openToken = value.readLong();
+            long lastSequence = value.readVarLong();
+            long lastActiveTimeMillis = value.readVarLong();
+            long lastAppendEndOffset = value.readVarLong();
+            ImmutableLongArray recentOffsets = readRecentOffsets(value);
+            TaggedFields fields = TaggedFields.readFrom(value, WRITER_FINGERPRINTS_TAG, WRITER_DIGEST_TAG);
+            return new WriterRow(
+                    Table.decodeField(key, 0),
+                    new UUID(Table.decodeField(key, 1), Table.decodeField(key, 2)),
+                    generation,
+                    openToken,
+                    lastSequence,
+                    lastActiveTimeMillis,
+                    lastAppendEndOffset,
+                    recentOffsets,
+                    fields.readField(WRITER_FINGERPRINTS_TAG, RowCodec::readFingerprints)
+                            .orElse(ImmutableLongArray.of()),
+                    fields.readField(
+                                    WRITER_DIGEST_TAG, field -> new AppendDigest(field.readVarLong(), field.readLong()))
+                            .orElse(AppendDigest.EMPTY));
+        });
     }
 
     private static ImmutableLongArray readFingerprints(BinaryReader field) {

@@ -1,6 +1,7 @@
 package io.epochstore.core.format.metadata;
 
 import com.google.common.primitives.ImmutableLongArray;
+import io.epochstore.core.api.AppendDigest;
 import io.epochstore.core.api.WriterKey;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -15,6 +16,7 @@ import java.util.UUID;
  * @param recentOffsets the increasing start offsets of the appends that may be retried; the last is that of {@code lastSequence}
  * @param recentFingerprints the {@linkplain #computeFingerprint fingerprints} of the last of those appends. Only the
  *     appends that format 1 recorded in a row have none
+ * @param digest covers the appends that end with {@code lastSequence}
  */
 public record WriterRow(
         long segmentId,
@@ -25,7 +27,8 @@ public record WriterRow(
         long lastActiveTimeMillis,
         long lastAppendEndOffset,
         ImmutableLongArray recentOffsets,
-        ImmutableLongArray recentFingerprints) {
+        ImmutableLongArray recentFingerprints,
+        AppendDigest digest) {
     /** Returns the value by which a resend is compared with its original. */
     public static long computeFingerprint(int length, int crc32c) {
         return (long) length << Integer.SIZE | Integer.toUnsignedLong(crc32c);

@@ -68,7 +68,8 @@ public final class WriterRowBuilder {
                         lastAppendEndOffset,
                         storedRow.map(WriterRow::lastAppendEndOffset).orElse(0L)),
                 selectRetryable(storedRow.map(WriterRow::recentOffsets), OFFSET),
-                selectRetryable(storedRow.map(WriterRow::recentFingerprints), FINGERPRINT));
+                selectRetryable(storedRow.map(WriterRow::recentFingerprints), FINGERPRINT),
+                state.getDigest());
     }
 
     /** Continues {@code storedValues} with a logged {@code column}, and keeps the values of the appends that may be retried. */

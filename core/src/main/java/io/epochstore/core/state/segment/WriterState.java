@@ -2,6 +2,7 @@ package io.epochstore.core.state.segment;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstore.core.api.AppendDigest;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.metadata.WriterRow;
@@ -22,6 +23,8 @@ public final class WriterState {
 
     private long lastSequence;
     private long appliedAppendCount;
+    private long appliedDigestValue;
+    private AppendDigest storedDigest = AppendDigest.EMPTY;
     /** The lowest sequence that the applied appends and the merged row allow to be retried. */
     private long firstRetryableSequence = 1;
 
@@ -33,11 +36,14 @@ public final class WriterState {
         openToken = OptionalLong.of(open.openToken());
     }
 
-    private void applyAppend(long appendGeneration, long sequence, long acknowledgedSequence) {
-        continueFrom(appendGeneration, sequence - 1);
+    private void applyAppend(LogOperation.AppendData append) {
+        long sequence = append.sequence();
+        continueFrom(append.generation(), sequence - 1);
         lastSequence = sequence;
         appliedAppendCount++;
-        firstRetryableSequence = advanceFirstRetryableSequence(firstRetryableSequence, sequence, acknowledgedSequence);
+        appliedDigestValue += AppendDigest.computeTerm(sequence, append.length(), append.crc32c());
+        firstRetryableSequence =
+                advanceFirstRetryableSequence(firstRetryableSequence, sequence, append.acknowledgedSequence());
     }
 
     /** Returns the lowest sequence that may be retried after the append of {@code sequence}. */
@@ -49,8 +55,7 @@ public final class WriterState {
     /** Applies one of this writer's committed operations. */
     void replay(LogOperation.WriterOperation operation) {
         switch (operation) {
-            case LogOperation.AppendData append ->
-                applyAppend(append.generation(), append.sequence(), append.acknowledgedSequence());
+            case LogOperation.AppendData append -> applyAppend(append);
             case LogOperation.OpenWriter open -> applyOpen(open);
             case LogOperation.RemoveWriter _ -> applyRemoval();
         }
@@ -59,6 +64,8 @@ public final class WriterState {
     private void applyRemoval() {
         generation = 0;
         lastSequence = 0;
+        appliedAppendCount = 0;
+        appliedDigestValue = 0;
         firstRetryableSequence = 1;
         storedRowRemoved = true;
     }
@@ -79,6 +86,7 @@ public final class WriterState {
                 row);
         openToken = OptionalLong.of(openToken.orElse(row.openToken()));
         firstRetryableSequence = Math.max(firstRetryableSequence, row.getFirstRetryableSequence());
+        storedDigest = row.digest();
     }
 
     private void continueFrom(long newGeneration, long previousSequence) {
@@ -102,6 +110,10 @@ public final class WriterState {
 
     public long getLastSequence() {
         return lastSequence;
+    }
+
+    public AppendDigest getDigest() {
+        return storedDigest.plus(new AppendDigest(appliedAppendCount, appliedDigestValue));
     }
 
     public long getFirstRetryableSequence() {

@@ -91,7 +91,8 @@ final class WriterDrafts {
                         row.lastActiveTimeMillis(),
                         row.lastAppendEndOffset(),
                         row.recentOffsets(),
-                        row.recentFingerprints()));
+                        row.recentFingerprints(),
+                        row.digest()));
             }
         });
     }

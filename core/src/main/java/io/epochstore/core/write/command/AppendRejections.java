@@ -20,7 +20,11 @@ final class AppendRejections {
 
     static ContainerException newTooOld(WriterKey key, long sequence) {
         return newRejection(
-                ErrorCode.SEQUENCE_TOO_OLD, key, sequence, "it was applied, but its offset is no longer kept", 0);
+                ErrorCode.SEQUENCE_TOO_OLD,
+                key,
+                sequence,
+                "it was applied, but its checksum is no longer kept, so the resend cannot be compared",
+                0);
     }
 
     static ContainerException newResendMismatch(WriterKey key, long sequence, long offset) {

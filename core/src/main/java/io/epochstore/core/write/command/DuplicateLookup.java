@@ -34,7 +34,10 @@ final class DuplicateLookup {
 
     private record Original(long generation, long offset, OptionalLong fingerprint) {
         Outcome<Long> compareWith(Duplicate duplicate) {
-            return fingerprint.isEmpty() || fingerprint.getAsLong() == duplicate.fingerprint()
+            if (fingerprint.isEmpty()) {
+                return Command.toFailure(AppendRejections.newTooOld(duplicate.writer(), duplicate.sequence()));
+            }
+            return fingerprint.getAsLong() == duplicate.fingerprint()
                     ? new Outcome.Success<>(offset)
                     : Command.toFailure(
                             AppendRejections.newResendMismatch(duplicate.writer(), duplicate.sequence(), offset));

@@ -119,7 +119,7 @@ final class StateMachine {
         int writer = writers.findOrInsertRow(key);
         long generation = writers.exists(writer) ? writers.getGeneration(writer) : 0;
         if (openToken != 0 && openToken == writers.getOpenToken(writer)) {
-            return new OpenedWriter(generation, writers.getLastSequence(writer));
+            return writers.describeWriter(writer);
         }
         if (writers.getLastSequence(writer) < opening.minLastSequence()) {
             throw new ContainerException(
@@ -135,7 +135,7 @@ final class StateMachine {
                 key.segmentId(), key.writerId(), nextSerial++, writers.getLastSequence(writer), openToken);
         writers.applyOpen(writer, open, commandSerial);
         log.addOperation(open);
-        return new OpenedWriter(open.generation(), open.lastSequence());
+        return writers.describeWriter(writer);
     }
 
     /** Returns false if the writer has no row, as after an earlier attempt. */
@@ -190,7 +190,7 @@ final class StateMachine {
         }
 
         rows.segments.setLength(segment, offset + appends.getLength(index));
-        writers.applyAppend(writer, sequence, appends.getAcknowledgedSequence(index));
+        writers.applyAppend(writer, appends, index);
         log.addAppend(appends, index, payloadPosition, offset);
         return offset;
     }

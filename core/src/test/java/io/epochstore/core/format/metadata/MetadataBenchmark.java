@@ -4,6 +4,7 @@ import static io.epochstore.core.format.table.TableFixture.CONTAINER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.ImmutableLongArray;
+import io.epochstore.core.api.AppendDigest;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.PackKey;
@@ -81,7 +82,8 @@ class MetadataBenchmark {
                         START_TIME_MILLIS,
                         1L << 40,
                         ImmutableLongArray.of(1L << 39),
-                        ImmutableLongArray.of(WriterRow.computeFingerprint(1000, -1))));
+                        ImmutableLongArray.of(WriterRow.computeFingerprint(1000, -1)),
+                        new AppendDigest(checkpoint, -1)));
             }
             for (int segment = 0; segment < SEGMENT_COUNT; segment++) {
                 addPackedExtent(

@@ -5,6 +5,7 @@ import static io.epochstore.core.format.table.TableFixture.SMALL_SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.ImmutableLongArray;
+import io.epochstore.core.api.AppendDigest;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
@@ -51,7 +52,8 @@ class MetadataViewTest {
                 3,
                 number + 9,
                 ImmutableLongArray.of(number, number + 4),
-                ImmutableLongArray.of(WriterRow.computeFingerprint(1000, -1)));
+                ImmutableLongArray.of(WriterRow.computeFingerprint(1000, -1)),
+                new AppendDigest(2, bits));
         var packKey = new PackKey(CONTAINER_ID, number, 5);
         var extent = new ExtentRow(
                 number,

@@ -2,6 +2,7 @@ package io.epochstore.core.state.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.api.AppendDigest;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.log.LogOperation;
@@ -38,6 +39,26 @@ class WriterRowBuilderTest {
                         .build(KEY, Optional.empty())
                         .lastSequence())
                 .isEqualTo(100);
+    }
+
+    @Test
+    void digestOmitsAppendsThatPrecedeTheStoredDigestOrARemoval() {
+        var open = new LogOperation.OpenWriter(1, KEY.writerId(), 9, 100, 0);
+        WriterRow stored = replayRange(List.of(open), 0, 1).build(KEY, Optional.empty());
+        List<LogOperation.WriterOperation> operations = List.of(
+                new LogOperation.AppendData(1, KEY.writerId(), 9, 101, 100, 0, 10, 7),
+                new LogOperation.RemoveWriter(1, KEY.writerId()),
+                new LogOperation.OpenWriter(1, KEY.writerId(), 10, 0, 0),
+                new LogOperation.AppendData(1, KEY.writerId(), 10, 1, 0, 10, 20, 8));
+
+        WriterRow beforeRemoval = replayRange(operations, 0, 1).build(KEY, Optional.of(stored));
+
+        assertThat(beforeRemoval.digest()).isEqualTo(new AppendDigest(1, AppendDigest.computeTerm(101, 10, 7)));
+        assertThat(List.of(
+                        replayRange(operations, 0, 4).build(KEY, Optional.of(stored)),
+                        replayRange(operations, 1, 4).build(KEY, Optional.of(beforeRemoval))))
+                .map(WriterRow::digest)
+                .containsOnly(new AppendDigest(1, AppendDigest.computeTerm(1, 20, 8)));
     }
 
     private static List<LogOperation.WriterOperation> generateOperations(SplittableRandom random, int maxLag) {

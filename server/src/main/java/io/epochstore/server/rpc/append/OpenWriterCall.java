@@ -100,7 +100,10 @@ public final class OpenWriterCall {
         OpenWriterReply.Builder reply = OpenWriterReply.newBuilder();
         return switch (outcome) {
             case Outcome.Success(OpenedWriter writer) ->
-                reply.setGeneration(writer.generation()).setLastSequence(writer.lastSequence());
+                reply.setGeneration(writer.generation())
+                        .setLastSequence(writer.lastSequence())
+                        .setDigest(writer.digest().value())
+                        .setDigestAppendCount(writer.digest().appendCount());
             case Outcome.Failure<OpenedWriter> failure ->
                 reply.setError(router.toError(containerId, failure.code(), failure.message(), failure.offset()));
         };

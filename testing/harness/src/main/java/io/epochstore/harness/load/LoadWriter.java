@@ -1,10 +1,13 @@
 package io.epochstore.harness.load;
 
+import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.client.AppendResult;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.OutcomeUnknownException;
 import io.epochstore.client.SegmentWriter;
+import io.epochstore.client.WriterDigest;
 import io.epochstore.harness.trace.AcknowledgedAppend;
 import io.epochstore.harness.trace.Append;
 import io.epochstore.harness.trace.RunClock;
@@ -41,6 +44,8 @@ final class LoadWriter {
     private @Nullable SegmentWriter connection;
     private boolean buffering;
     private int lastSequence;
+    private WriterDigest sentDigest = WriterDigest.EMPTY;
+    private WriterDigest acknowledgedDigest = WriterDigest.EMPTY;
 
     LoadWriter(
             LoadContext context,
@@ -92,12 +97,22 @@ final class LoadWriter {
             throws InterruptedException, ExecutionException {
         SegmentWriter resumed = client.resumeWriter(trace.getSegment().id(), writerId, getFirstUnsentSequence())
                 .get();
+        verifyBufferedAppends(resumed);
         for (Append next = peekBuffered(resumed); next != null; next = peekBuffered(resumed)) {
             RunClock.sleepUntil(resendTime.applyAsLong(next.scheduledMicros()));
             synchronized (this) {
                 sendAppend(resumed, buffered.remove());
             }
         }
+    }
+
+    private synchronized void verifyBufferedAppends(SegmentWriter resumed) {
+        sentDigest = acknowledgedDigest;
+        resumed.verifyReplay(acknowledgedDigest, Iterators.transform(buffered.iterator(), this::createPayload));
+    }
+
+    private ByteString createPayload(Append append) {
+        return UnsafeByteOperations.unsafeWrap(trace.getSegment().createPayload(append));
     }
 
     private synchronized int getFirstUnsentSequence() {
@@ -113,18 +128,23 @@ final class LoadWriter {
 
     private void sendAppend(SegmentWriter sender, Append append) {
         inFlight.add(append);
+        ByteString payload = createPayload(append);
+        WriterDigest digest = sentDigest.add(payload);
+        sentDigest = digest;
         Futures.addCallback(
-                sender.append(UnsafeByteOperations.unsafeWrap(trace.getSegment().createPayload(append))),
-                result -> onAcknowledged(sender, append, result.offset()),
+                sender.append(payload),
+                result -> onAcknowledged(sender, append, digest, result.offset()),
                 error -> onFailed(sender, append, error));
     }
 
-    private synchronized void onAcknowledged(SegmentWriter sender, Append append, long reportedOffset) {
+    private synchronized void onAcknowledged(
+            SegmentWriter sender, Append append, WriterDigest digest, long reportedOffset) {
         if (!sender.equals(connection)) {
             droppedOffsets.putIfAbsent(append.sequence(), reportedOffset);
             return;
         }
         inFlight.remove(append);
+        acknowledgedDigest = digest;
         Long droppedOffset = droppedOffsets.remove(append.sequence());
         long offset = droppedOffset == null ? reportedOffset : droppedOffset;
         if (reportedOffset != offset && reportedOffset != AppendResult.UNKNOWN_OFFSET) {

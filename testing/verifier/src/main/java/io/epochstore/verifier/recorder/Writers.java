@@ -1,5 +1,7 @@
 package io.epochstore.verifier.recorder;
 
+import com.google.common.collect.Iterators;
+import io.epochstore.client.WriterDigest;
 import io.epochstore.verifier.history.Payload;
 import io.epochstore.verifier.history.Request;
 import io.epochstore.verifier.history.Result;
@@ -23,15 +25,20 @@ final class Writers {
         this.running = running;
     }
 
-    /** Pipelines batches. After a failure or a deliberate abort, it reopens the writer and resends the whole batch. */
+    /** Pipelines batches. After a failure or a deliberate abort, it reopens the writer, and verifies and resends the whole batch. */
     void appendWithResends(RecordingClient client, long segmentId, RandomGenerator random) throws InterruptedException {
         UUID writerId = UUID.randomUUID();
-        long firstSequence = 1;
+        WriterDigest confirmed = WriterDigest.EMPTY;
         List<Payload> batch = payloads.createBatch(random);
         Optional<RecordingClient.Session> session = Optional.empty();
         for (int round = 0; round < ROUND_COUNT && running.getAsBoolean(); round++) {
             if (session.isEmpty()) {
-                session = client.openWriter(segmentId, writerId, OptionalLong.of(firstSequence));
+                session = client.openWriter(segmentId, writerId, OptionalLong.of(confirmed.sequence() + 1));
+                if (session.isPresent()) {
+                    session.get()
+                            .writer()
+                            .verifyReplay(confirmed, Iterators.transform(batch.iterator(), Payload::encodeBytes));
+                }
                 continue;
             }
             List<CompletableFuture<Boolean>> results = startBatch(client, session.get(), batch);
@@ -41,7 +48,9 @@ final class Writers {
                 session.get().writer().abort();
             }
             if (awaitBatch(results) && !aborted) {
-                firstSequence += batch.size();
+                for (Payload payload : batch) {
+                    confirmed = confirmed.add(payload.encodeBytes());
+                }
                 batch = payloads.createBatch(random);
             } else {
                 session = Optional.empty();
