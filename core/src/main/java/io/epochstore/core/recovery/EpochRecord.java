@@ -49,7 +49,8 @@ public record EpochRecord(
         PermanentSlots permanentSlots,
         long reservedUntilMillis,
         OptionalLong repairedLogEnd,
-        long lastSkippedEpoch) {
+        long lastSkippedEpoch,
+        HistoryLink historyLink) {
     public static final long ALL_SLOTS = Long.MAX_VALUE;
 
     private static final int JOURNAL_SEAL_COUNT_TAG = 1;
@@ -57,6 +58,7 @@ public record EpochRecord(
     private static final int SEALS_TAG = 4;
     private static final int REPAIRED_LOG_END_TAG = 5;
     private static final int LAST_SKIPPED_EPOCH_TAG = 6;
+    private static final int HISTORY_LINK_TAG = 7;
     private static final int FORMAT_1_JOURNAL_SEAL_COUNT = 1;
 
     /**
@@ -83,7 +85,8 @@ public record EpochRecord(
                 new PermanentSlots(List.copyOf(seals), /* includesFirstJournalSlot= */ true),
                 /* reservedUntilMillis= */ 0,
                 /* repairedLogEnd= */ OptionalLong.empty(),
-                /* lastSkippedEpoch= */ 0);
+                /* lastSkippedEpoch= */ 0,
+                HistoryLink.NONE);
     }
 
     /** Returns the record that follows {@code lastVersion}, with newly chosen buckets. Blocks. */
@@ -127,7 +130,8 @@ public record EpochRecord(
                 permanentSlots,
                 untilMillis,
                 repairedLogEnd,
-                lastSkippedEpoch);
+                lastSkippedEpoch,
+                historyLink);
     }
 
     EpochRecord withRepairedLogEnd(long offset) {
@@ -140,7 +144,27 @@ public record EpochRecord(
                 permanentSlots,
                 reservedUntilMillis,
                 OptionalLong.of(offset),
-                lastSkippedEpoch);
+                lastSkippedEpoch,
+                historyLink);
+    }
+
+    EpochRecord withHistoryLink(HistoryLink link) {
+        return new EpochRecord(
+                ownerId,
+                attemptId,
+                previousJournalEnd,
+                previousLogEnd,
+                snapshot,
+                permanentSlots,
+                reservedUntilMillis,
+                repairedLogEnd,
+                lastSkippedEpoch,
+                link);
+    }
+
+    /** Returns whether this record ends a history. It has no state, and no takeover follows it. */
+    public boolean isTerminal() {
+        return historyLink.nextFirstEpoch() != 0;
     }
 
     EpochRecord withLastSkippedEpoch(long epoch) {
@@ -153,7 +177,8 @@ public record EpochRecord(
                 permanentSlots,
                 reservedUntilMillis,
                 repairedLogEnd,
-                epoch);
+                epoch,
+                historyLink);
     }
 
     /**
@@ -281,6 +306,9 @@ public record EpochRecord(
         if (isSkipped()) {
             TaggedFields.writeField(body, LAST_SKIPPED_EPOCH_TAG, field -> field.writeVarLong(lastSkippedEpoch));
         }
+        if (!historyLink.equals(HistoryLink.NONE)) {
+            TaggedFields.writeField(body, HISTORY_LINK_TAG, historyLink::writeTo);
+        }
         return Envelope.encode(clusterId, getKey(), body.toByteArray());
     }
 
@@ -298,7 +326,8 @@ public record EpochRecord(
                 JournalState.PLACEMENT_TAG,
                 SEALS_TAG,
                 REPAIRED_LOG_END_TAG,
-                LAST_SKIPPED_EPOCH_TAG);
+                LAST_SKIPPED_EPOCH_TAG,
+                HISTORY_LINK_TAG);
         int sealCount = fields.readField(JOURNAL_SEAL_COUNT_TAG, BinaryReader::readVarInt)
                 .orElse(FORMAT_1_JOURNAL_SEAL_COUNT);
         body.check(
@@ -321,7 +350,8 @@ public record EpochRecord(
                 fields.readField(REPAIRED_LOG_END_TAG, field -> OptionalLong.of(field.readVarLong()))
                         .orElseGet(OptionalLong::empty),
                 fields.readField(LAST_SKIPPED_EPOCH_TAG, BinaryReader::readVarLong)
-                        .orElse(0L));
+                        .orElse(0L),
+                fields.readField(HISTORY_LINK_TAG, HistoryLink::readFrom).orElse(HistoryLink.NONE));
     }
 
     /** Formats 1 and 2 always seal, and name the seals only by their offsets. */

@@ -9,6 +9,7 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.HistoryRecords;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.objectstore.ByteRange;
@@ -25,7 +26,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Finds a container's latest epoch without listing. Epoch records are dense and permanent. All methods block. */
+/** Finds a container's latest epoch without listing. Epoch records are permanent, and dense within a history. All methods block. */
 final class EpochSearch {
     /** A stale hint is usually only a few epochs behind, so this many successors are probed individually. */
     private static final int ADJACENT_PROBES = 7;
@@ -60,7 +61,68 @@ final class EpochSearch {
 
     /** Returns an epoch whose record exists, usually the latest, or 0. Reads no content, so damage does not fail it. */
     long findRecentEpoch() {
-        return searchAbove(0);
+        return searchLatestHistory(0).epoch();
+    }
+
+    /**
+     * Where the epochs end.
+     *
+     * @param freeEpoch the epoch whose record a takeover or an unfinished history would create next
+     * @param lastEpoch the last epoch that has a state, or 0
+     * @param renewsAllIds whether an unfinished history must renew all segment ids
+     */
+    record ChainEnd(long freeEpoch, long lastEpoch, boolean renewsAllIds) {}
+
+    /** Finds the end by the existence of keys, so an epoch whose record is damaged or lost counts. */
+    ChainEnd findChainEnd() {
+        SearchResult found = searchLatestHistory(0);
+        while (true) {
+            long epoch = found.epoch();
+            Optional<EpochRecord> stored = EpochRecord.readIfIntact(store, epoch);
+            if (stored.filter(EpochRecord::isTerminal).isPresent()) {
+                found = followTerminalRecord(stored.get());
+            } else if (probeKeys(listSuccessorKeys(epoch)).contains(true)) {
+                found = new SearchResult(searchAbove(epoch + 1), found.start());
+            } else if (found.isAtStart()
+                    && !store.objects().exists(getKey(epoch).format())) {
+                HistoryRecords.Start unfinished = found.start().orElseThrow();
+                return new ChainEnd(epoch, unfinished.endedEpoch(), unfinished.renewsAllIds());
+            } else {
+                return new ChainEnd(epoch + 1, epoch, /* renewsAllIds= */ false);
+            }
+        }
+    }
+
+    /** The highest {@code epoch} that has a record, or else the first epoch of {@code start}, from which the search continued. */
+    private record SearchResult(long epoch, Optional<HistoryRecords.Start> start) {
+        boolean isAtStart() {
+            return start.filter(found -> found.firstEpoch() == epoch).isPresent();
+        }
+    }
+
+    /** Searches from {@code knownEpoch}, or from the start of a later history. In the root history this takes no extra round. */
+    private SearchResult searchLatestHistory(long knownEpoch) {
+        CompletableFuture<Optional<HistoryRecords.Start>> latestStart = scheduler.fork("history-probe", () -> {
+            var histories = new HistoryRecords(store);
+            return Parallel.map(
+                                    scheduler,
+                                    "history-probe",
+                                    Probes.MAX_CONCURRENCY,
+                                    histories.listFirstKeys(),
+                                    store.objects()::exists)
+                            .contains(true)
+                    ? histories.findLatest()
+                    : Optional.empty();
+        });
+        long epoch = searchAbove(knownEpoch);
+        Optional<HistoryRecords.Start> start = scheduler.await(latestStart).filter(found -> found.firstEpoch() > epoch);
+        return new SearchResult(
+                start.map(found -> searchAbove(found.firstEpoch())).orElse(epoch), start);
+    }
+
+    private SearchResult followTerminalRecord(EpochRecord terminal) {
+        HistoryRecords.Start start = terminal.historyLink().toStart();
+        return new SearchResult(searchAbove(start.firstEpoch()), Optional.of(start));
     }
 
     private Optional<EpochRecord> searchFromHint(TakeoverHint hint) {
@@ -74,17 +136,24 @@ final class EpochSearch {
                 knownEpoch = hint.epoch();
             }
         }
+        SearchResult result = searchLatestHistory(knownEpoch);
         while (true) {
-            long epoch = searchAbove(knownEpoch);
+            long epoch = result.epoch();
             Candidate found = readCandidate(epoch, () -> EpochRecord.read(store, epoch));
-            if (found.latest()) {
-                if (found.epochRecord().isEmpty() && epoch >= Format.FIRST_EPOCH) {
-                    throw CorruptObjectException.forMissingObject(getKey(epoch), "an earlier read found it present");
-                }
+            if (found.epochRecord().filter(EpochRecord::isTerminal).isPresent()) {
+                result = followTerminalRecord(found.epochRecord().get());
+            } else if (!found.latest()) {
+                // The next record is new, was hidden by a wrong 404, or is lost below a later one.
+                result = new SearchResult(searchAbove(epoch + 1), result.start());
+            } else if (found.epochRecord().isPresent() || epoch < Format.FIRST_EPOCH) {
                 return found.epochRecord();
+            } else if (result.isAtStart()) {
+                throw CorruptObjectException.forReservation(
+                        getKey(epoch),
+                        "an import or a repair has not committed it; unless one still runs, run 'epochstore repair'");
+            } else {
+                throw CorruptObjectException.forMissingObject(getKey(epoch), "an earlier read found it present");
             }
-            // The next record is new, was hidden by a wrong 404, or is lost below a later one.
-            knownEpoch = epoch + 1;
         }
     }
 
@@ -96,16 +165,7 @@ final class EpochSearch {
      */
     boolean isLatest(long epoch) {
         EpochKey nextRecord = getKey(epoch + 1);
-        var firstSlot = new JournalKey(store.containerId(), epoch + 1, JournalState.FIRST_SLOT);
-        // The last two keys are those of an epoch in format 1 or 2, whose log can precede its journal.
-        List<ChunkKey> evidence = Stream.<ChunkKey>of(
-                        nextRecord,
-                        getKey(epoch + 2),
-                        firstSlot.inBucket(store.locateEpochRecord(epoch + 1)),
-                        firstSlot,
-                        new LogKey(store.containerId(), epoch + 1, 0))
-                .distinct()
-                .toList();
+        List<ChunkKey> evidence = listSuccessorKeys(epoch);
         int firstPresent = Parallel.map(
                         scheduler,
                         "epoch-probe",
@@ -122,8 +182,21 @@ final class EpochSearch {
         return firstPresent < 0;
     }
 
+    private List<ChunkKey> listSuccessorKeys(long epoch) {
+        var firstSlot = new JournalKey(store.containerId(), epoch + 1, JournalState.FIRST_SLOT);
+        // The last two keys are those of an epoch in format 1 or 2, whose log can precede its journal.
+        return Stream.<ChunkKey>of(
+                        getKey(epoch + 1),
+                        getKey(epoch + 2),
+                        firstSlot.inBucket(store.locateEpochRecord(epoch + 1)),
+                        firstSlot,
+                        new LogKey(store.containerId(), epoch + 1, 0))
+                .distinct()
+                .toList();
+    }
+
     /**
-     * Returns the record of the hinted epoch, if there is one, without checking that it is the latest.
+     * Returns the record of the hinted epoch, unless it is absent or terminal, without checking that it is the latest.
      *
      * @throws BucketBehindException if the store lacks the claim of which {@code hint} is evidence
      */
@@ -146,6 +219,7 @@ final class EpochSearch {
                     ? EpochRecord.readUnlessDamaged(store, hint.epoch())
                     : Optional.empty();
         }
+        stored = stored.filter(found -> !found.isTerminal());
         if (hint.isEvidence()
                 && stored.isPresent()
                 && !stored.orElseThrow().attemptId().equals(hint.attemptId())) {
@@ -188,7 +262,7 @@ final class EpochSearch {
     }
 
     private static boolean isPlausible(long hintEpoch) {
-        return hintEpoch >= Format.FIRST_EPOCH && hintEpoch <= Integer.MAX_VALUE;
+        return hintEpoch >= Format.FIRST_EPOCH && hintEpoch <= Long.MAX_VALUE / 2;
     }
 
     private record Candidate(Optional<EpochRecord> epochRecord, boolean latest) {}

@@ -57,7 +57,7 @@ import org.jspecify.annotations.Nullable;
 public final class Takeover {
     private static final int MAX_READ_ONLY_ATTEMPTS = 32;
     private static final Duration UNREACHABLE_COPY_DELAY = Duration.ofMillis(500);
-    private static final List<Duration> END_REREAD_DELAYS =
+    static final List<Duration> END_REREAD_DELAYS =
             LongStream.of(0, 50, 100, 200, 400).mapToObj(Duration::ofMillis).toList();
 
     private final ContainerStore store;
@@ -382,6 +382,10 @@ public final class Takeover {
 
     private void verifySupersededEvidence(EpochRecovery latest, TakeoverHint hint) {
         if (hint.isEvidence() && hint.epoch() < latest.getEpoch()) {
+            if (!Format.isSameHistory(hint.epoch(), latest.getEpoch())
+                    && HistoryBoundary.isAccountedFor(store, hint, latest.getEpoch())) {
+                return;
+            }
             Optional<SupersededEpoch> hinted = hint.epoch() + 1 == latest.getEpoch()
                     ? Optional.of(new SupersededEpoch(store, latest.getEpochRecord()))
                     : SupersededEpoch.read(store, hint.epoch());

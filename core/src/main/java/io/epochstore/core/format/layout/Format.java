@@ -35,5 +35,13 @@ public final class Format {
     /** A repair numbers its table and segment chunks from this value on, which no owner reaches. */
     public static final long MIN_REPAIR_CHUNK_NUMBER = 1L << 40;
 
+    /** A history's first epoch exceeds all earlier epochs by a random number from this value to twice this value. */
+    public static final long MIN_HISTORY_EPOCH_GAP = 1L << 42;
+
     private Format() {}
+
+    /** Returns whether two epochs, of which one precedes the other's history or shares it, are in the same history. */
+    public static boolean isSameHistory(long epoch, long otherEpoch) {
+        return Math.abs(epoch - otherEpoch) < MIN_HISTORY_EPOCH_GAP;
+    }
 }

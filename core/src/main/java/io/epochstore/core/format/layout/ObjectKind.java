@@ -17,7 +17,8 @@ public enum ObjectKind {
     BUCKET_IDENTITY(12),
     OWNER(13),
     FENCE(14),
-    PROGRESS(15);
+    PROGRESS(15),
+    HISTORY(20);
 
     private final int code;
 

@@ -20,8 +20,16 @@ public sealed interface SystemChunkKey extends ChunkKey
             case TABLE -> new TableKey(containerId, epoch, offset);
             case FENCE -> new FenceKey(containerId, epoch, offset, HASHED);
             case PROGRESS -> new ProgressKey(containerId, epoch, offset);
-            case CLUSTER, EPOCH, SEGMENT, SEAL, RETENTION_PAUSE, ENSEMBLE, BUCKET_RECORD, BUCKET_IDENTITY, OWNER ->
-                throw new IllegalArgumentException("kind " + kind + " is not a system segment");
+            case CLUSTER,
+                    EPOCH,
+                    SEGMENT,
+                    SEAL,
+                    RETENTION_PAUSE,
+                    ENSEMBLE,
+                    BUCKET_RECORD,
+                    BUCKET_IDENTITY,
+                    OWNER,
+                    HISTORY -> throw new IllegalArgumentException("kind " + kind + " is not a system segment");
         };
     }
 

@@ -16,9 +16,9 @@ public record CheckpointRange(long startPosition, long endPosition) {
     /** The limits on journal records and on the live log keep the log offsets of an epoch far below this. */
     private static final long POSITIONS_PER_EPOCH = 1L << 26;
 
-    /** Returns a number that orders the log slots of all epochs. */
+    /** Returns a number that orders the log slots of one history. It has the low 37 bits of {@code epoch}. */
     public static long computePosition(long epoch, long logOffset) {
-        return Math.multiplyExact(epoch, POSITIONS_PER_EPOCH) + logOffset;
+        return (epoch * POSITIONS_PER_EPOCH + logOffset) & Long.MAX_VALUE;
     }
 
     /** Returns the range of the chunk that has {@code rows}. It is empty for a chunk without the counter. */

@@ -44,6 +44,8 @@ public record DecodedRow(
             case COUNTERS, SEGMENT_NAMES, RETENTION_TIMES -> codec.decodeNumber(row);
             case AUDIT_STATE, PENDING_MARKS, RETENTION_QUEUE -> row.getValue();
             case SEGMENTS -> codec.decodeSegment(row);
+            case HISTORIES -> HistoryRow.decode(codec, row);
+            case FORK_LENGTHS -> codec.decodeNumber(row);
             case SEGMENT_PROGRESS -> codec.decodeProgress(row);
             case WRITERS -> codec.decodeWriter(row);
             case PACKS -> codec.decodePack(row);

@@ -38,6 +38,14 @@ public final class MetadataBatch extends MetadataView {
         changes.put(RowCodec.encodeNumber(Table.COUNTERS.encodeKey(counter.getCode()), value));
     }
 
+    public void putHistory(HistoryRow history) {
+        changes.put(history.encode());
+    }
+
+    public void putForkLength(long firstEpoch, long segmentId, long length) {
+        changes.put(RowCodec.encodeNumber(Table.FORK_LENGTHS.encodeKey(firstEpoch, segmentId), length));
+    }
+
     /** Records that commit times from {@code startMillis} on may be early. This can lower the start of an open interval. */
     public void openSuspectInterval(long startMillis) {
         addSuspectInterval(startMillis, OPEN_END_MILLIS);

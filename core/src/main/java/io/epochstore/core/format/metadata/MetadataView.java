@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,21 @@ public sealed class MetadataView permits MetadataBatch {
 
     static byte[] encodeSuspectIntervalKey(long endMillis) {
         return Table.COUNTERS.encodeKey(Counter.SUSPECT_INTERVAL_CODE, endMillis);
+    }
+
+    /** Scans the histories after the root, oldest first. */
+    Stream<HistoryRow> scanHistories() {
+        return scanTable(Table.HISTORIES).map(row -> HistoryRow.decode(codec, row));
+    }
+
+    LongStream scanForkedSegmentIds(long firstEpoch) {
+        return rows.scan(Table.FORK_LENGTHS.encodeKey(firstEpoch), Table.FORK_LENGTHS.getEnd(firstEpoch))
+                .mapToLong(row -> codec.decodeKeyField(row.getKey(), 1));
+    }
+
+    /** Returns the length at which the history of {@code firstEpoch} has renewed the segment's id, if it has. */
+    public Optional<Long> getForkLength(long firstEpoch, long segmentId) {
+        return rows.get(Table.FORK_LENGTHS.encodeKey(firstEpoch, segmentId)).map(codec::decodeNumber);
     }
 
     /** Returns the audit's cursor and schedule, in the audit's own encoding. */

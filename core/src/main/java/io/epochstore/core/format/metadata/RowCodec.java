@@ -341,7 +341,7 @@ public final class RowCodec {
         return decodeValue(row, value -> PinnedKeyRow.readFrom(row.getKey(), value, containerId));
     }
 
-    private <T> T decodeValue(Row row, Function<BinaryReader, T> decoder) {
+    <T> T decodeValue(Row row, Function<BinaryReader, T> decoder) {
         var reader = new BinaryReader(sourceName, row.getValue());
         try {
             T decoded = decoder.apply(reader);

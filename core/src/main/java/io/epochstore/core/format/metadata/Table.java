@@ -25,6 +25,9 @@ public enum Table {
     /** An index of the extents that reference a log chunk, by that chunk. */
     DAMAGED_EXTENTS(11),
     QUARANTINE(12),
+    HISTORIES(18),
+    /** The length of each segment whose id a history has renewed, by that history's first epoch. */
+    FORK_LENGTHS(19),
     RETENTION_QUEUE(14),
 
     /** An index of the retention queue by segment, without the entries that are due immediately. */

@@ -36,6 +36,7 @@ record AuditRequests(List<Request> pending, List<Long> completedTokens) {
     record Request(List<Long> tokens, List<Listing> listings, long nextEpoch, long lastEpoch, long listedKeyCount) {
         static Request create(List<Long> tokens, long firstEpoch, long lastEpoch) {
             return firstEpoch <= Format.FIRST_EPOCH
+                            || (firstEpoch < lastEpoch && !Format.isSameHistory(firstEpoch, lastEpoch))
                     ? new Request(tokens, List.of(), Listing.ALL_EPOCHS, Listing.ALL_EPOCHS, 0)
                     : new Request(tokens, List.of(), firstEpoch, lastEpoch, 0);
         }

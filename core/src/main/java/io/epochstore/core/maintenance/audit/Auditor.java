@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.epochstore.core.api.AuditStatus;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.maintenance.audit.AuditRequests.Listing;
 import io.epochstore.core.maintenance.audit.AuditRequests.Request;
@@ -143,7 +144,11 @@ public final class Auditor {
                 settings.auditRotationInterval().toMillis()));
     }
 
-    private Stage advanceStage(Stage stage, Duration delay) {
+    private Stage advanceStage(Stage stored, Duration delay) {
+        // The epochs of an earlier history are left to the rotation. The one before an owner's is in its history.
+        Stage stage = Format.isSameHistory(stored.auditedEpoch() + 1, getOwnEpoch())
+                ? stored
+                : new Stage(getOwnEpoch() - 2, getOwnEpoch() - 2, 0);
         long auditedEpoch = stage.auditedEpoch();
         if (stage.isScheduled() && isDue(stage.dueTimeMillis(), delay)) {
             auditedEpoch = Math.min(stage.scheduledEpoch(), auditedEpoch + MAX_CONCURRENT_EPOCHS);

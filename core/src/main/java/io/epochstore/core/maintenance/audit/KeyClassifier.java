@@ -179,7 +179,13 @@ public final class KeyClassifier {
             return _ -> false;
         }
         Optional<EpochRecord> successor = EpochRecord.readIfIntact(store, epoch + 1);
-        return successor.isPresent() ? successor.get()::isPermanent : _ -> true;
+        if (successor.isPresent()) {
+            return successor.get()::isPermanent;
+        }
+        // A restored store may lack the records of earlier histories, whose owners the start of a history has fenced.
+        return Format.isSameHistory(epoch, journal.epoch())
+                ? _ -> true
+                : slot -> slot instanceof JournalKey && slot.offset() == JournalState.FIRST_SLOT;
     }
 
     /** Returns whether a repair has accepted the loss of the record after {@code epoch}. A read would report it as new damage. */

@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableKey;
@@ -169,8 +170,10 @@ final class OrphanScanner {
 
     /** Returns the highest skipped epoch from {@code minEpoch} on, or 0. */
     private long findLastSkippedEpoch(long minEpoch) {
+        long ownEpoch = context.host().getDurableVersion().journal().epoch();
+        // Only the root history can have a skipped epoch.
         List<Long> epochs = LongStream.range(
-                        minEpoch, context.host().getDurableVersion().journal().epoch())
+                        minEpoch, Format.isSameHistory(Format.FIRST_EPOCH, ownEpoch) ? ownEpoch : 0)
                 .boxed()
                 .toList();
         return context.lookUpInParallel("audit-record", epochs, epoch -> isSkipped(epoch) ? epoch : 0L).stream()

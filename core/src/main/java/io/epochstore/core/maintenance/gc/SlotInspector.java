@@ -10,6 +10,7 @@ import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.layout.SegmentChunkKey;
@@ -149,6 +150,11 @@ final class SlotInspector {
     }
 
     private Optional<List<SystemChunkKey>> readEnds(ContainerStore store, long epoch) {
+        if (!Format.isSameHistory(
+                epoch, context.host().getDurableVersion().journal().epoch())) {
+            // The start of a history has accounted for all earlier slots.
+            return Optional.of(List.of());
+        }
         List<SystemChunkKey> ends = endsByEpoch.getIfPresent(epoch);
         if (ends == null && store.buckets().isReachable(store.locateEpochRecord(epoch + 1))) {
             // Without an intact record the end is unknown, so no slot can prove a loss.

@@ -94,6 +94,7 @@ public final class ExtentReader {
         }
         // Only an inherited chunk can be damaged, so the next record lists its copies.
         List<LogKey> copies = EpochRecord.readIfIntact(store, key.epoch() + 1)
+                .filter(successor -> !successor.isTerminal())
                 .map(successor -> successor.snapshot().listLogCopies(key))
                 .orElseGet(() -> key.listCopies(buckets.listInUse()));
         return Stream.concat(Stream.of(key), copies.stream()).distinct().toList();

@@ -3,6 +3,8 @@ package io.epochstore.core.state.segment;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.Format;
@@ -13,12 +15,14 @@ import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.SegmentRow;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The container's state at one committed log position. Immutable and thread-safe; lookups block on table reads.
@@ -67,6 +71,26 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
             findSections(segmentId).forEach(section -> replaySegment(section.operations(), segments));
         }
         return segments;
+    }
+
+    /** Scans all segments in the order of their ids, deleted ones included. */
+    public Stream<SegmentRow> scanSegments() {
+        Map<Long, SegmentState> changed = loadSegments(log.stream()
+                .flatMap(chunk -> chunk.getHeader().segments().stream())
+                .map(SegmentOperations::segmentId)
+                .distinct()
+                .toList());
+        Comparator<SegmentRow> idOrder = Comparator.comparingLong(SegmentRow::segmentId);
+        return Streams.stream(Iterators.mergeSorted(
+                List.of(
+                        tables.scanSegments(0)
+                                .filter(row -> !changed.containsKey(row.segmentId()))
+                                .iterator(),
+                        changed.values().stream()
+                                .map(SegmentState::toRow)
+                                .sorted(idOrder)
+                                .iterator()),
+                idOrder));
     }
 
     Map<Long, SegmentState> loadStoredSegments(List<Long> segmentIds) {

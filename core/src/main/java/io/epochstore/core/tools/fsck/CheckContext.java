@@ -3,6 +3,7 @@ package io.epochstore.core.tools.fsck;
 import com.google.common.collect.Lists;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
 import io.epochstore.core.tools.inspect.ChunkVerifier;
 import io.epochstore.core.tools.inspect.ContainerInspector;
@@ -74,6 +75,14 @@ record CheckContext(
         } finally {
             findings.addToTotal(Total.CHECKED_OBJECTS, items.size());
         }
+    }
+
+    /** Returns the first epoch to check that is in the current history. A restored store need not have earlier epoch records. */
+    long findFirstEpochOfHistory() {
+        return Math.max(
+                options.firstEpoch(),
+                inspector.runQuery(version ->
+                        Lineage.load(version.journal(), version.metadata()).getFirstEpoch()));
     }
 
     /** Returns true with probability {@code fraction}, and always for one of {@code requiredKeys}. Thread-safe. */

@@ -65,6 +65,9 @@ final class ListingCheck {
         long lastEpoch = firstEpoch == Format.FIRST_EPOCH
                 ? firstEpoch
                 : inspector.getVersion().journal().epoch();
+        if (firstEpoch < lastEpoch && !Format.isSameHistory(firstEpoch, lastEpoch)) {
+            firstEpoch = context.findFirstEpochOfHistory();
+        }
         for (long epoch = Math.max(firstEpoch, start.epoch()); epoch <= lastEpoch; epoch++) {
             checkPrefix(
                     formatPrefix(context.options(), store.containerId(), epoch),

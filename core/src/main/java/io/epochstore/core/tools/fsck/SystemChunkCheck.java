@@ -73,11 +73,11 @@ final class SystemChunkCheck {
                 (version, table) -> version.isLiveTable(table.key().format()));
     }
 
-    /** Verifies the epoch records and the seals that they name, and returns whether the records are intact. */
+    /** Verifies the current history's epoch records and the seals that they name, and returns whether the records are intact. */
     boolean verifyEpochRecords() {
         long latestEpoch = inspector.getVersion().journal().epoch();
         boolean intact = true;
-        for (long first = context.options().firstEpoch(); first <= latestEpoch; first += CheckContext.PAGE_SIZE) {
+        for (long first = context.findFirstEpochOfHistory(); first <= latestEpoch; first += CheckContext.PAGE_SIZE) {
             List<EpochKey> keys = LongStream.rangeClosed(first, latestEpoch)
                     .limit(CheckContext.PAGE_SIZE)
                     .mapToObj(epoch -> new EpochKey(store.containerId(), epoch))

@@ -78,7 +78,9 @@ record TailCheck(CheckContext context) {
                     .flatMap(key -> LossProof.asSlot(key).stream())
                     .map(ChunkKey::epoch);
             return Stream.concat(Stream.of(latestEpoch - 1), slotEpochs)
-                    .filter(epoch -> epoch >= context.options().firstEpoch() && epoch < latestEpoch)
+                    .filter(epoch -> epoch >= context.options().firstEpoch()
+                            && epoch < latestEpoch
+                            && Format.isSameHistory(epoch, latestEpoch))
                     .distinct()
                     .toList();
         });

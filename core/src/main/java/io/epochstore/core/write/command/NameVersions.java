@@ -59,15 +59,21 @@ public final class NameVersions {
      */
     void checkVersion(String name, long version, LogKey openSlot) {
         long minimumVersion = minimumVersions[getBucketIndex(name)];
-        long currentVersion = Math.max(minimumVersion, toVersion(openSlot));
-        if (version < minimumVersion || version > currentVersion) {
+        long currentVersion = toVersion(openSlot) + 1 == minimumVersion ? minimumVersion : toVersion(openSlot);
+        if (version <= 0
+                || computeDistance(minimumVersion, version) > computeDistance(minimumVersion, currentVersion)) {
             throw Rejections.newVersionMismatch("the name '" + name + "'", version, currentVersion);
         }
     }
 
     private static long toVersion(LogKey slot) {
         checkArgument(slot.offset() < VERSIONS_PER_EPOCH, "offset of %s exceeds %s", slot, VERSIONS_PER_EPOCH);
-        return Math.multiplyExact(slot.epoch(), VERSIONS_PER_EPOCH) + slot.offset();
+        return (slot.epoch() * VERSIONS_PER_EPOCH + slot.offset()) & Long.MAX_VALUE;
+    }
+
+    /** Versions are ordered modulo 2^63, because they have only the low bits of an epoch that follows a restore. */
+    private static long computeDistance(long fromVersion, long toVersion) {
+        return (toVersion - fromVersion) & Long.MAX_VALUE;
     }
 
     private static int getBucketIndex(String name) {

@@ -1,0 +1,239 @@
+package io.epochstore.core.recovery;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.journal.EpochPlacement;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.BucketBehindException;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.FenceKey;
+import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.layout.Fences;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.HistoryRecords;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.log.LogQuorum;
+import io.epochstore.runtime.Environment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * Ends a container's history, and claims the first epoch of the next. One task uses it; all methods block.
+ *
+ * <ol>
+ *   <li>Fence the latest epoch. No seal is written, so that the slot of a lost object stays free.
+ *   <li>Create a terminal record in the next epoch's key. No takeover can follow it. It names the new first epoch, which is
+ *       random, so that two restores of one copy share no later key.
+ *   <li>Repeat that number in a history record.
+ *   <li>Create the first epoch's record. This is the commit; a later attempt prevents it with a terminal record in that key.
+ * </ol>
+ */
+public final class HistoryBoundary {
+    private final ContainerStore store;
+    private final Environment environment;
+    private final String author;
+    private final HistoryRecords.Start start;
+
+    private HistoryBoundary(ContainerStore store, Environment environment, String author, HistoryRecords.Start start) {
+        this.store = store;
+        this.environment = environment;
+        this.author = author;
+        this.start = start;
+    }
+
+    /**
+     * Runs all steps but the last. Needs no intact object of the container.
+     *
+     * @param highestKnownEpoch the highest epoch of which the caller has seen a key or a claim, or 0
+     * @param isCopy whether the container may lack operations that its original has acknowledged
+     */
+    public static HistoryBoundary endHistory(
+            ContainerStore store, Environment environment, String author, long highestKnownEpoch, boolean isCopy) {
+        var epochs = new EpochSearch(store, environment.scheduler());
+        while (true) {
+            EpochSearch.ChainEnd end = epochs.findChainEnd();
+            long firstEpoch = Math.max(end.freeEpoch(), highestKnownEpoch + 1)
+                    + environment.random().nextLong(Format.MIN_HISTORY_EPOCH_GAP, 2 * Format.MIN_HISTORY_EPOCH_GAP);
+            var boundary = new HistoryBoundary(
+                    store,
+                    environment,
+                    author,
+                    new HistoryRecords.Start(firstEpoch, end.lastEpoch(), isCopy || end.renewsAllIds()));
+            boundary.fenceEpoch(end.lastEpoch());
+            if (boundary.tryCreateTerminalRecord(end.freeEpoch())) {
+                // The store lacks the records up to this epoch, but its owner may still run, or its objects return.
+                if (highestKnownEpoch >= end.freeEpoch()) {
+                    boundary.fenceEpoch(highestKnownEpoch);
+                    var _ = boundary.tryCreateTerminalRecord(highestKnownEpoch + 1);
+                }
+                new HistoryRecords(store).append(boundary.start);
+                return boundary;
+            }
+        }
+    }
+
+    /** Returns the intact first epoch records of the histories that have been started, in ascending order of epoch. */
+    public static List<EpochRecord> readFirstRecords(ContainerStore store) {
+        return new HistoryRecords(store)
+                .readAll().stream()
+                        .map(HistoryRecords.Start::firstEpoch)
+                        .distinct()
+                        .sorted()
+                        .flatMap(epoch -> EpochRecord.readIfIntact(store, epoch).stream())
+                        .filter(first -> !first.isTerminal())
+                        .toList();
+    }
+
+    /**
+     * Returns whether the histories up to {@code latestEpoch} account for {@code evidence}, which is from an earlier history.
+     * Returns false if the record after the evidence's epoch decides.
+     *
+     * @throws BucketBehindException if they would reuse offsets of the evidence's log under the same segment ids
+     */
+    static boolean isAccountedFor(ContainerStore store, TakeoverHint evidence, long latestEpoch) {
+        List<EpochRecord> later = readFirstRecords(store).stream()
+                .filter(first -> first.getKey().epoch() > evidence.epoch()
+                        && first.getKey().epoch() <= latestEpoch)
+                .toList();
+        if (later.isEmpty() || later.stream().anyMatch(first -> first.getAccountedLogEnd() == EpochRecord.ALL_SLOTS)) {
+            return true;
+        }
+        EpochRecord next = later.getFirst();
+        long parentEpoch = next.historyLink().parentEpoch();
+        if (evidence.epoch() < parentEpoch) {
+            return false;
+        }
+        long logEnd = evidence.epoch() == parentEpoch ? next.getAccountedLogEnd() : 0;
+        if (logEnd < evidence.logOffset()) {
+            int bucket = EpochRecord.readIfIntact(store, evidence.epoch())
+                    .map(found -> found.snapshot().placement().logBuckets().getFirst())
+                    .orElse(ChunkKey.HASHED);
+            throw new BucketBehindException(
+                    new LogKey(store.containerId(), evidence.epoch(), logEnd, bucket),
+                    "the owner reported that all slots below %d were committed, but %s accounts only for those below %d"
+                            .formatted(evidence.logOffset(), next.getKey(), logEnd));
+        }
+        return true;
+    }
+
+    public long getFirstEpoch() {
+        return start.firstEpoch();
+    }
+
+    /** Returns whether this or an unfinished earlier attempt imports a copy. */
+    public boolean isImport() {
+        return start.renewsAllIds();
+    }
+
+    /** Returns the last epoch that has a state, or 0 if the container has never had an owner. */
+    public long getEndedEpoch() {
+        return start.endedEpoch();
+    }
+
+    /**
+     * Returns the final state of the ended epoch, which includes every acknowledged operation, or empty if there is no such epoch.
+     *
+     * @throws CorruptObjectException if a needed object is damaged or lost
+     */
+    public Optional<RecoveredState> recoverEndedEpoch() {
+        if (getEndedEpoch() < Format.FIRST_EPOCH) {
+            return Optional.empty();
+        }
+        var key = new EpochKey(store.containerId(), getEndedEpoch());
+        EpochRecord ended = store.rereadOnFailure(() -> EpochRecord.read(store, key.epoch())
+                .filter(found -> !found.isTerminal())
+                .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "its epoch has left other objects")));
+        TakeoverBudget.Account account = new TakeoverBudget(Long.MAX_VALUE).openAccount(0);
+        var recovery = new EpochRecovery(store, environment.scheduler(), account, ended);
+        return account.runAdmitted(environment.scheduler(), () -> {
+            // Without seals, only 404s show the ends, and a single one may be wrong.
+            Optional<RecoveredState> state = Optional.empty();
+            for (Duration delay : Takeover.END_REREAD_DELAYS) {
+                environment.scheduler().sleep(delay);
+                state = store.rereadOnFailure(() -> recovery.tryReadCommitted(TakeoverHint.NONE));
+            }
+            return Optional.of(
+                    state.orElseThrow(() -> new FencedException(key, "its owner checkpoints after its fence")));
+        });
+    }
+
+    /**
+     * Commits the new history.
+     *
+     * @param snapshot the first version of {@link #getFirstEpoch}
+     * @param accountedLogEnd see {@link EpochRecord#repairedLogEnd}; it refers to the log of the parent epoch
+     * @throws FencedException if a later attempt has replaced this one
+     */
+    public void claimFirstEpoch(JournalState snapshot, HistoryLink link, long accountedLogEnd) {
+        new EpochRecord(author, generateAttemptId(), 0, 0, snapshot, List.of())
+                .withRepairedLogEnd(accountedLogEnd)
+                .withHistoryLink(link)
+                .create(store);
+    }
+
+    private void fenceEpoch(long epoch) {
+        if (epoch < Format.FIRST_EPOCH) {
+            return;
+        }
+        var fences = new Fences();
+        BucketRecord buckets = store.buckets().getRecord();
+        var firstSlot = new LogKey(store.containerId(), epoch, 0);
+        Optional<EpochPlacement> placement = EpochRecord.readIfIntact(store, epoch)
+                .filter(found -> !found.isTerminal())
+                .map(found -> found.snapshot().placement());
+        if (placement.isPresent()) {
+            if (!placement.get().isJournalRetired(store.buckets())) {
+                fences.ensureCreated(
+                        store,
+                        FenceKey.ofJournal(
+                                store.containerId(), epoch, placement.get().journalBucket()));
+            }
+            if (!EpochPlacement.isLogRetired(placement.get().logBuckets(), store.buckets())) {
+                new LogQuorum(store, environment.scheduler())
+                        .createFence(firstSlot.listCopies(placement.get().logBuckets()), fences);
+                return;
+            }
+        }
+        // Only one of three log buckets may stay without a fence, since an owner commits in two.
+        boolean isLogReplicated = buckets.listActive(BucketRecord.Role.LOG).size() > 1;
+        Stream.concat(
+                        Stream.of(ChunkKey.HASHED),
+                        buckets.listInUse().stream().filter(_ -> buckets.getBucketCount() > 1))
+                .filter(bucket -> !isLogReplicated
+                        || buckets.getRole(bucket) != BucketRecord.Role.LOG
+                        || store.buckets().isReachable(bucket))
+                .forEach(bucket -> {
+                    fences.ensureCreated(store, FenceKey.ofJournal(store.containerId(), epoch, bucket));
+                    fences.ensureCreated(store, FenceKey.ofLog(firstSlot.inBucket(bucket)));
+                });
+    }
+
+    /** Returns false if {@code epoch} has another record. */
+    private boolean tryCreateTerminalRecord(long epoch) {
+        var emptyState = new JournalState(store.containerId(), epoch, 0, List.of(), List.of(), 0, List.of(), List.of());
+        try {
+            new EpochRecord(author, generateAttemptId(), 0, 0, emptyState, List.of())
+                    .withHistoryLink(HistoryLink.ofTerminalRecord(start))
+                    .create(store);
+        } catch (FencedException _) {
+            return false;
+        }
+        // As in any other epoch, journal slot 1 exposes the loss of the record, and stops a second claimant.
+        var firstSlot =
+                new JournalKey(store.containerId(), epoch, JournalState.FIRST_SLOT, store.locateEpochRecord(epoch));
+        var _ = store.createObject(firstSlot, Envelope.encodeSeal(store.clusterId(), firstSlot));
+        return true;
+    }
+
+    private UUID generateAttemptId() {
+        return new UUID(environment.random().nextLong(), environment.random().nextLong());
+    }
+}
