@@ -20,6 +20,9 @@ public interface Scheduler {
     /** Blocks until {@code future} completes, normally or not. */
     void awaitCompletion(CompletableFuture<?> future);
 
+    /** Lets waiting tasks use the calling task's thread. A long computation calls it about once a millisecond. */
+    default void yieldThread() {}
+
     /** Returns an executor for one set of thread-confined state. */
     SerialExecutor newSerialExecutor();
 

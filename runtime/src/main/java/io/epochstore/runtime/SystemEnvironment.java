@@ -66,6 +66,12 @@ public final class SystemEnvironment {
         }
 
         @Override
+        @SuppressWarnings("ThreadPriorityCheck") // A virtual thread is never preempted.
+        public void yieldThread() {
+            Thread.yield();
+        }
+
+        @Override
         public SerialExecutor newSerialExecutor() {
             return new PooledSerialExecutor(pool);
         }

@@ -95,6 +95,11 @@ public final class TaskScope implements Scheduler {
     }
 
     @Override
+    public void yieldThread() {
+        parent.yieldThread();
+    }
+
+    @Override
     public SerialExecutor newSerialExecutor() {
         return parent.newSerialExecutor();
     }

@@ -59,6 +59,11 @@ public record RequestTag(RequestClass requestClass, String tenant) {
         }
 
         @Override
+        public void yieldThread() {
+            parent.yieldThread();
+        }
+
+        @Override
         public SerialExecutor newSerialExecutor() {
             return parent.newSerialExecutor();
         }

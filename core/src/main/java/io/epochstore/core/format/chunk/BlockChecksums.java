@@ -14,7 +14,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.zip.CRC32C;
 
 /**
- * Encodes and verifies the checksum table of one extent. Immutable.
+ * Encodes and verifies the block checksums of one extent. Immutable.
  *
  * <p>Each entry is masked with the identity of its block. A ranged read never sees the footer, so only the mask lets it
  * reject intact bytes of another cluster, key, segment or offset.
@@ -57,7 +57,7 @@ final class BlockChecksums {
         return blockCrc32cs;
     }
 
-    /** Returns the stored table, given the plain CRC32C of each block by index. */
+    /** Returns the index of a raw extent, given the plain CRC32C of each block by index. */
     byte[] encodeTable(IntUnaryOperator blockCrc32c) {
         var writer = new BinaryWriter(extent.getBlockCount() * Integer.BYTES);
         for (int blockIndex = 0; blockIndex < extent.getBlockCount(); blockIndex++) {
@@ -66,20 +66,35 @@ final class BlockChecksums {
         return writer.toByteArray();
     }
 
-    /** Verifies {@code blocks} against {@code entries} of the table. Both start at {@code firstBlockIndex}. */
+    /** Verifies {@code blocks} of a raw extent against {@code entries} of its index. Both start at {@code firstBlockIndex}. */
     void verifyBlocks(int firstBlockIndex, ByteBuf blocks, ByteBuf entries) {
         int blockCount = Math.ceilDiv(blocks.readableBytes(), BLOCK_BYTES);
         int[] blockCrc32cs = computeBlockCrc32cs(List.of(blocks), blockCount);
-        int index = findMismatch(firstBlockIndex, blockCrc32cs, entries);
-        if (index >= 0) {
-            int stored = entries.getInt(entries.readerIndex() + index * Integer.BYTES);
-            int computed = applyMask(blockCrc32cs[index], firstBlockIndex + index);
-            long offset = extent.startOffset() + (long) (firstBlockIndex + index) * BLOCK_BYTES;
-            var mismatch = new CorruptObjectException(
-                    extent.chunk(), "a block has stored checksum %08x, computed %08x".formatted(stored, computed));
-            throw new UnreadableRangeException(
-                    mismatch, extent.segmentId(), offset, Math.min(offset + BLOCK_BYTES, extent.getEndOffset()));
+        for (int index = 0; index < blockCount; index++) {
+            verifyBlock(
+                    firstBlockIndex + index,
+                    blockCrc32cs[index],
+                    entries.getInt(entries.readerIndex() + index * Integer.BYTES));
         }
+    }
+
+    /** Verifies the plain {@code crc32c} of a block's logical bytes against the checksum in its entry. */
+    void verifyBlock(int blockIndex, int crc32c, int storedChecksum) {
+        int computed = applyMask(crc32c, blockIndex);
+        if (computed != storedChecksum) {
+            throw newDamage(
+                    blockIndex,
+                    new CorruptObjectException(
+                            extent.chunk(),
+                            "a block has stored checksum %08x, computed %08x".formatted(storedChecksum, computed)));
+        }
+    }
+
+    /** Returns {@code cause} as the failure of one block. */
+    UnreadableRangeException newDamage(int blockIndex, CorruptObjectException cause) {
+        long offset = extent.startOffset() + (long) blockIndex * extent.getBlockBytes();
+        return new UnreadableRangeException(
+                cause, extent.segmentId(), offset, Math.min(offset + extent.getBlockBytes(), extent.getEndOffset()));
     }
 
     /** Returns the first index at which {@code blockCrc32cs} and {@code entries} differ, or -1. Both start at {@code firstBlockIndex}. */
@@ -93,7 +108,7 @@ final class BlockChecksums {
         return -1;
     }
 
-    private int applyMask(int crc32c, int blockIndex) {
+    int applyMask(int crc32c, int blockIndex) {
         return crc32c ^ (seed + blockIndex);
     }
 }

@@ -44,7 +44,7 @@ public final class ChunkBuilder implements AutoCloseable {
     }
 
     /**
-     * Adds an extent and returns its location. A segment chunk takes exactly one.
+     * Adds a raw extent and returns its location. A segment chunk takes exactly one.
      *
      * @param slices the extent's bytes in order; the builder takes its own references, and their indexes must not change
      */
@@ -52,20 +52,18 @@ public final class ChunkBuilder implements AutoCloseable {
         return addExtent(ExtentContent.encodeBytes(segmentId, startOffset, slices));
     }
 
-    ChunkExtent addExtent(ExtentContent content) {
+    /** Like {@link #addExtent(long, long, List)}, for an extent of any encoding. */
+    public ChunkExtent addExtent(ExtentContent content) {
         checkState(footer == null, "chunk %s already has its footer", key);
         ChunkExtent extent = content.locateAt(key, sizeBytes);
         for (ByteBuf slice : content.getSlices()) {
             components.add(slice.retain());
         }
-        for (int index = 0; index < extent.getBlockCount(); index++) {
-            objectChecksum.addPart(
-                    content.getBlockCrc32c(index), extent.getBlockPosition(index + 1) - extent.getBlockPosition(index));
-        }
-        sizeBytes += extent.length();
-        byte[] table = new BlockChecksums(store.clusterId(), extent).encodeTable(content::getBlockCrc32c);
-        contentChecksum.update(table);
-        addMetadata(table);
+        objectChecksum.addPart(content.getDataCrc32c(), extent.getDataBytes());
+        sizeBytes += extent.getDataBytes();
+        byte[] index = content.encodeIndex(new BlockChecksums(store.clusterId(), extent));
+        contentChecksum.update(index);
+        addMetadata(index);
         extents.add(extent);
         return extent;
     }

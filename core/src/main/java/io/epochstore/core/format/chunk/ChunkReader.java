@@ -1,7 +1,6 @@
 package io.epochstore.core.format.chunk;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static io.epochstore.core.format.chunk.ChunkExtent.BLOCK_BYTES;
 
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.ChunkKey;
@@ -20,13 +19,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Reads verified bytes from pack and segment chunks. Thread-safe.
+ * Reads verified logical bytes from pack and segment chunks. Thread-safe.
  *
  * <p>Every method blocks, and throws {@link CorruptObjectException} for a damaged or absent chunk. An absent chunk may
  * have been compacted or truncated and then collected: the caller resolves the extent again before it reports a loss.
  */
 public final class ChunkReader {
-    /** Up to this many unneeded bytes between a range and its checksums cost less than a second request. */
+    /** Up to this many unneeded bytes between a range and its index entries cost less than a second request. */
     public static final int MAX_SKIPPED_BYTES = 256 << 10;
 
     private static final int FOOTER_PREFETCH_BYTES = 16 << 10;
@@ -42,7 +41,7 @@ public final class ChunkReader {
 
     /**
      * Returns {@code length} bytes from the segment offset {@code offset} in one round trip: one GET, or two parallel
-     * GETs if the range ends far from the extent's checksums. The caller releases the result.
+     * GETs if the range ends far from the extent's index. The caller releases the result.
      */
     public ByteBuf readRange(ChunkExtent extent, long offset, int length) {
         checkArgument(
@@ -52,10 +51,10 @@ public final class ChunkReader {
                 length,
                 extent);
         int start = (int) (offset - extent.startOffset());
-        int firstBlockIndex = start / BLOCK_BYTES;
-        int endBlockIndex = Math.ceilDiv(start + length, BLOCK_BYTES);
-        var blocks = new Span(extent.getBlockPosition(firstBlockIndex), extent.getBlockPosition(endBlockIndex));
-        var entries = new Span(extent.getChecksumPosition(firstBlockIndex), extent.getChecksumPosition(endBlockIndex));
+        int firstBlockIndex = start / extent.getBlockBytes();
+        int endBlockIndex = Math.ceilDiv(start + length, extent.getBlockBytes());
+        var blocks = new Span(extent.getMinBlockPosition(firstBlockIndex), extent.getMaxBlockPosition(endBlockIndex));
+        var entries = new Span(extent.getEntryPosition(firstBlockIndex), extent.getEntryPosition(endBlockIndex));
 
         CompletableFuture<byte[]> separateEntries = entries.start() - blocks.end() > MAX_SKIPPED_BYTES
                 ? scheduler.fork(
@@ -66,11 +65,8 @@ public final class ChunkReader {
             ByteBuf entryBytes = separateEntries == null
                     ? entries.sliceFrom(content, request)
                     : Unpooled.wrappedBuffer(scheduler.await(separateEntries));
-            new BlockChecksums(store.clusterId(), extent)
-                    .verifyBlocks(firstBlockIndex, blocks.sliceFrom(content, request), entryBytes);
-            return new Span(extent.position() + start, extent.position() + start + length)
-                    .sliceFrom(content, request)
-                    .retain();
+            return new ExtentDecoder(store.clusterId(), extent)
+                    .decodeRange(start, length, blocks.sliceFrom(content, request), entryBytes);
         }
     }
 
@@ -83,18 +79,17 @@ public final class ChunkReader {
     public List<ByteBuf> readExtents(List<ChunkExtent> extents) {
         ChunkKey key = extents.getFirst().chunk();
         var request = new Span(extents.getFirst().position(), extents.getLast().getEndPosition());
+        List<ByteBuf> contents = new ArrayList<>(extents.size());
         try (ObjectContent content = readSpan(key, request)) {
-            List<ByteBuf> slices = new ArrayList<>(extents.size());
             for (ChunkExtent extent : extents) {
                 checkArgument(extent.chunk().equals(key), "%s is not in chunk %s", extent, key);
-                int tablePosition = extent.getChecksumPosition(0);
-                ByteBuf blocks = new Span(extent.position(), tablePosition).sliceFrom(content, request);
-                ByteBuf entries = new Span(tablePosition, extent.getEndPosition()).sliceFrom(content, request);
-                new BlockChecksums(store.clusterId(), extent).verifyBlocks(0, blocks, entries);
-                slices.add(blocks);
+                ByteBuf stored = new Span(extent.position(), extent.getEndPosition()).sliceFrom(content, request);
+                contents.add(new ExtentDecoder(store.clusterId(), extent).decodeExtent(stored));
             }
-            slices.forEach(ByteBuf::retain);
-            return slices;
+            contents.forEach(ByteBuf::retain);
+            return contents;
+        } finally {
+            contents.forEach(ByteBuf::release);
         }
     }
 
@@ -119,6 +114,12 @@ public final class ChunkReader {
             return ChunkFooter.decode(store.clusterId(), key, envelope, position)
                     .extents();
         }
+    }
+
+    /** Returns about how many bytes a short {@link #readRange} of {@code extent} fetches at most. */
+    public static int estimateMinFetchBytes(ChunkExtent extent) {
+        long seekBytes = extent.encoding() instanceof ZstdEncoding encoding ? 2L * encoding.maxSeekErrorBytes() : 0;
+        return (int) Math.min(extent.getDataBytes(), MAX_SKIPPED_BYTES + seekBytes);
     }
 
     private byte[] readSpanBytes(ChunkKey key, Span span) {

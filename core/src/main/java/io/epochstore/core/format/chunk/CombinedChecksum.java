@@ -26,6 +26,15 @@ final class CombinedChecksum {
         return shifted ^ secondCrc32c;
     }
 
+    /** Returns the CRC32C of {@code length} bytes, given that of each of their blocks of {@code blockBytes}. */
+    static int combineBlockCrc32cs(int[] blockCrc32cs, int blockBytes, int length) {
+        int combined = 0;
+        for (int index = 0; index < blockCrc32cs.length; index++) {
+            combined = combineCrc32cs(combined, blockCrc32cs[index], Math.min(blockBytes, length - index * blockBytes));
+        }
+        return combined;
+    }
+
     void addPart(int partCrc32c, int partLength) {
         crc32c = combineCrc32cs(crc32c, partCrc32c, partLength);
     }

@@ -1,12 +1,15 @@
 package io.epochstore.core.format.chunk;
 
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +26,7 @@ public final class ExtentFetch implements AutoCloseable {
     private final UUID clusterId;
     private final int startPosition;
     private final CompletableFuture<Optional<ObjectContent>> response;
+    private final Map<ChunkExtent, ByteBuf> decompressedInputs = new LinkedHashMap<>();
 
     /** Sends the request for {@code extents}, which are in ascending order of position. */
     public ExtentFetch(ContainerStore store, Scheduler scheduler, List<ChunkExtent> extents) {
@@ -30,6 +34,11 @@ public final class ExtentFetch implements AutoCloseable {
         startPosition = extents.getFirst().position();
         ByteRange range = ByteRange.of(startPosition, extents.getLast().getEndPosition() - startPosition);
         response = store.objects().readAsync(extents.getFirst().chunk().format(), range, scheduler);
+    }
+
+    /** Returns the memory that {@link #tryAddTo} needs for {@code extent}, in addition to the response. */
+    public static int computeDecodingBytes(ChunkExtent extent) {
+        return extent.isCompressed() ? extent.length() : 0;
     }
 
     public CompletableFuture<?> whenAnswered() {
@@ -49,14 +58,28 @@ public final class ExtentFetch implements AutoCloseable {
             return false;
         }
         int index = bytes.readerIndex() + extent.position() - startPosition;
+        if (extent.isCompressed()) {
+            return tryDecompressTo(joiner, extent, bytes.slice(index, extent.getEndPosition() - extent.position()));
+        }
         int[] blockCrc32cs = joiner.addInput(bytes.slice(index, extent.length()));
         ByteBuf entries = bytes.slice(index + extent.length(), blockCrc32cs.length * Integer.BYTES);
         return new BlockChecksums(clusterId, extent).findMismatch(0, blockCrc32cs, entries) < 0;
     }
 
+    private boolean tryDecompressTo(ExtentJoiner joiner, ChunkExtent extent, ByteBuf stored) {
+        try {
+            joiner.addVerifiedInput(decompressedInputs.computeIfAbsent(
+                    extent, _ -> new ExtentDecoder(clusterId, extent).decodeExtent(stored)));
+            return true;
+        } catch (CorruptObjectException _) {
+            return false;
+        }
+    }
+
     /** Cancels the request, or releases its response. */
     @Override
     public void close() {
+        decompressedInputs.values().forEach(ByteBuf::release);
         if (!response.cancel(false) && response.state() == Future.State.SUCCESS) {
             response.resultNow().ifPresent(ObjectContent::close);
         }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.IntUnaryOperator;
 
-/** Computes parts of a segment chunk without its data, for generators of synthetic history. */
+/** Computes parts of a raw segment chunk without its data, for generators of synthetic history. */
 public final class SegmentChunkFormat {
     private SegmentChunkFormat() {}
 

@@ -3,7 +3,7 @@ package io.epochstore.core.format.metadata;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
-import io.epochstore.core.format.chunk.SegmentChunkFormat;
+import io.epochstore.core.format.chunk.PackFormat;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
@@ -32,7 +32,7 @@ public final class ChunkReferences {
             MetadataBatch rows, BucketRecord buckets, List<ExtentRow> extents, long timeMillis) {
         for (ExtentRow extent : extents) {
             if (!extent.isLost() && extent.chunk() instanceof SegmentChunkKey key) {
-                rows.addGarbage(key, SegmentChunkFormat.computeObjectSize(key, extent.length()), timeMillis);
+                rows.addGarbage(key, PackFormat.computeObjectSize(List.of(extent.getLocation())), timeMillis);
             }
         }
         groupByPack(extents).forEach((key, packed) -> releasePackedExtents(rows, key, packed, timeMillis));

@@ -3,6 +3,8 @@ package io.epochstore.core.format.metadata;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.chunk.ExtentEncoding;
+import io.epochstore.core.format.chunk.RawEncoding;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
@@ -15,12 +17,19 @@ import io.epochstore.core.format.layout.SegmentChunkKey;
  * <p>A <em>damaged</em> extent has no verified copy of its bytes. It keeps their log chunk, and is readable whenever that
  * chunk is intact, unless a repair has declared it <em>lost</em>.
  *
+ * @param length the logical length
  * @param chunk a {@link PackKey} or a {@link SegmentChunkKey}; the {@link LogKey} of a damaged extent; or, without
  *     referencing it, the object whose damage lost the extent
  * @param position where the extent starts in a pack or segment chunk
  */
 public record ExtentRow(
-        long segmentId, long startOffset, int length, ChunkKey chunk, int position, TimeIndex timeIndex) {
+        long segmentId,
+        long startOffset,
+        int length,
+        ChunkKey chunk,
+        int position,
+        TimeIndex timeIndex,
+        ExtentEncoding encoding) {
     /** The stored position of a lost extent, which no chunk reaches. */
     private static final int LOST_POSITION = Integer.MAX_VALUE;
 
@@ -42,6 +51,11 @@ public record ExtentRow(
                 startOffset + length);
     }
 
+    /** Creates the row of an extent that is not compressed. */
+    public ExtentRow(long segmentId, long startOffset, int length, ChunkKey chunk, int position, TimeIndex timeIndex) {
+        this(segmentId, startOffset, length, chunk, position, timeIndex, RawEncoding.INSTANCE);
+    }
+
     public static ExtentRow of(ChunkExtent location, TimeIndex timeIndex) {
         return new ExtentRow(
                 location.segmentId(),
@@ -49,7 +63,8 @@ public record ExtentRow(
                 location.length(),
                 location.chunk(),
                 location.position(),
-                timeIndex);
+                timeIndex,
+                location.encoding());
     }
 
     /** Returns the extent of appends that a checkpoint could not read from {@code chunk}. */
@@ -80,7 +95,7 @@ public record ExtentRow(
 
     /** Returns the location of an extent that is not damaged. */
     public ChunkExtent getLocation() {
-        return new ChunkExtent(segmentId, startOffset, length, chunk, position);
+        return new ChunkExtent(segmentId, startOffset, length, chunk, position, encoding);
     }
 
     public long getEndOffset() {

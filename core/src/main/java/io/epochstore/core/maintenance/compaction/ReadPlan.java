@@ -14,7 +14,7 @@ import java.util.Map;
  * The GETs that fetch the inputs of a batch.
  *
  * @param requests for each GET, the extents that it covers, in order of position
- * @param sizeBytes the total size of the responses
+ * @param sizeBytes the total size of the responses, and of the logical bytes of compressed inputs
  */
 record ReadPlan(List<List<ChunkExtent>> requests, long sizeBytes) {
     /** Up to this many unneeded bytes between two extents cost less than a second request. */
@@ -57,8 +57,11 @@ record ReadPlan(List<List<ChunkExtent>> requests, long sizeBytes) {
             requests.add(sorted.subList(firstIndex, sorted.size()));
         }
         long sizeBytes = requests.stream()
-                .mapToLong(request ->
-                        request.getLast().getEndPosition() - request.getFirst().position())
+                .mapToLong(request -> request.getLast().getEndPosition()
+                        - request.getFirst().position()
+                        + request.stream()
+                                .mapToLong(ExtentFetch::computeDecodingBytes)
+                                .sum())
                 .sum();
         return new ReadPlan(List.copyOf(requests), sizeBytes);
     }

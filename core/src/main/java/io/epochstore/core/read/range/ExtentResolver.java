@@ -35,7 +35,7 @@ final class ExtentResolver {
             fragments.add(new Fragment(
                     extent.startOffset(),
                     extent.length(),
-                    extent.isInLog() ? extent.length() : Math.min(extent.length(), ChunkReader.MAX_SKIPPED_BYTES),
+                    extent.isDamaged() ? extent.length() : ChunkReader.estimateMinFetchBytes(extent.getLocation()),
                     (start, length) -> reader.readRange(extent, start, length)));
             nextOffset = extent.getEndOffset();
         }

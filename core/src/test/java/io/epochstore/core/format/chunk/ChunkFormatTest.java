@@ -1,32 +1,24 @@
 package io.epochstore.core.format.chunk;
 
 import static io.epochstore.core.format.chunk.ChunkExtent.BLOCK_BYTES;
+import static io.epochstore.core.format.chunk.ChunkFixture.CLUSTER_ID;
+import static io.epochstore.core.format.chunk.ChunkFixture.consumeBuffer;
+import static io.epochstore.core.format.chunk.ChunkFixture.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.epochstore.core.format.layout.Checksums;
-import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
-import io.epochstore.objectstore.ByteRange;
-import io.epochstore.runtime.Environment;
-import io.epochstore.simulator.SimulatedObjectStore;
-import io.epochstore.simulator.Simulation;
-import io.epochstore.simulator.StoreRequest;
-import io.epochstore.simulator.TrackingAllocator;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.UUID;
-import java.util.function.Consumer;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Example;
@@ -36,7 +28,6 @@ import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.IntRange;
 
 class ChunkFormatTest {
-    private static final UUID CLUSTER_ID = new UUID(1, 2);
     private static final PackKey PACK = new PackKey(0, 1, 0);
 
     @Provide
@@ -181,69 +172,5 @@ class ChunkFormatTest {
         byte[] bytes = new byte[length];
         new Random(seed).nextBytes(bytes);
         return bytes;
-    }
-
-    private static byte[] consumeBuffer(ByteBuf buffer) {
-        byte[] bytes = ByteBufUtil.getBytes(buffer);
-        buffer.release();
-        return bytes;
-    }
-
-    private static void runScenario(Consumer<Fixture> scenario) {
-        var simulation = new Simulation(0);
-        simulation.run(environment -> {
-            var fixture = new Fixture(simulation, environment);
-            scenario.accept(fixture);
-            fixture.allocator.assertNoLeaks();
-        });
-    }
-
-    private static final class Fixture {
-        final TrackingAllocator allocator = new TrackingAllocator();
-        final Simulation simulation;
-        final SimulatedObjectStore simulatedStore;
-        final ContainerStore store;
-        final ChunkReader reader;
-
-        Fixture(Simulation simulation, Environment environment) {
-            this.simulation = simulation;
-            simulatedStore = new SimulatedObjectStore(simulation);
-            store = new ContainerStore(simulatedStore.connect("node", environment, allocator), CLUSTER_ID, 0);
-            reader = new ChunkReader(store, environment.scheduler());
-        }
-
-        /** Supplies the bytes in slices that do not align with blocks. */
-        ChunkExtent writeSegmentChunk(SegmentChunkKey key, byte[] bytes) {
-            ByteBuf source = allocator.buffer(bytes.length).writeBytes(bytes);
-            List<ByteBuf> slices = new ArrayList<>();
-            while (source.isReadable()) {
-                slices.add(source.readSlice(Math.min(10_007, source.readableBytes())));
-            }
-            try (var builder = new ChunkBuilder(store, key, allocator)) {
-                ChunkExtent extent = builder.addExtent(key.segmentId(), key.startOffset(), slices);
-                source.release();
-                builder.uploadChunk();
-                return extent;
-            }
-        }
-
-        byte[] readRange(ChunkExtent extent, long offset, int length) {
-            return consumeBuffer(reader.readRange(extent, offset, length));
-        }
-
-        byte[] getObject(ChunkKey key) {
-            return simulatedStore
-                    .getBackingStore()
-                    .readBytes(key.format(), ByteRange.all())
-                    .orElseThrow();
-        }
-
-        void replaceObject(ChunkKey key, byte[] content) {
-            simulatedStore.getBackingStore().getObjects().put(key.format(), content);
-        }
-
-        long getReadCount() {
-            return simulatedStore.getRequestCount(StoreRequest.Operation.READ);
-        }
     }
 }
