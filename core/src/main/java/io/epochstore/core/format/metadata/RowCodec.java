@@ -7,6 +7,9 @@ import com.google.common.primitives.Longs;
 import io.epochstore.core.api.AppendDigest;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.chunk.ExtentEncoding;
+import io.epochstore.core.format.chunk.RawEncoding;
+import io.epochstore.core.format.chunk.ZstdEncoding;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.ChunkKey;
@@ -27,6 +30,7 @@ public final class RowCodec {
     private static final int WRITER_DIGEST_TAG = 2;
     private static final int SEGMENT_SUSPENSION_TAG = 5;
     private static final int PACK_PAGE_KEY_BYTES = 1 + 4 * Long.BYTES;
+    private static final int EXTENT_ZSTD_ENCODING_TAG = 10;
 
     /** The index of a state is its stored code. */
     private static final List<SegmentRow.State> STATES =
@@ -220,6 +224,9 @@ public final class RowCodec {
                         samples.subList(0, samples.size() - 1),
                         (sample, writer) -> writer.writeVarLong(last.endOffset() - sample.endOffset())
                                 .writeVarLong(last.timeMillis() - sample.timeMillis()));
+        if (extent.encoding() instanceof ZstdEncoding encoding) {
+            TaggedFields.writeField(value, EXTENT_ZSTD_ENCODING_TAG, encoding::writeTo);
+        }
         return new Row(encodeExtentKey(extent), value.toByteArray());
     }
 
@@ -239,8 +246,11 @@ public final class RowCodec {
                     length,
                     chunk,
                     position,
-                    new TimeIndex(samples));
-            // The location validates the position and the key.
+                    new TimeIndex(samples),
+                    TaggedFields.readFrom(value, EXTENT_ZSTD_ENCODING_TAG)
+                            .<ExtentEncoding>readField(EXTENT_ZSTD_ENCODING_TAG, ZstdEncoding::readFrom)
+                            .orElse(RawEncoding.INSTANCE));
+            // The location validates the position, the key and the encoding.
             return extent.isDamaged() ? extent : ExtentRow.of(extent.getLocation(), extent.timeIndex());
         });
     }
