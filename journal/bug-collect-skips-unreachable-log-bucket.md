@@ -6,3 +6,9 @@
 - **Fix.** It still deletes everything else first, and then answers with a retryable error that names a remaining key.
 - **Cost.** As for a chunk bucket, the command repeats the request until the bucket returns or is retired, and `--all` starts no further container meanwhile.
 - **Test.** `CollectionTest.requestedCollectionFailsWhileALogBucketKeepsDeletedBytes`.
+
+## The wait was silent
+
+The client repeats a retryable error for up to an hour, and printed nothing. Failing at once was rejected, since a short outage would then fail a
+collection of all containers. Nodes now report their unreachable buckets, and `collect` and `compact` print them every 5 s
+(`BucketEndToEndTest.collectionNamesTheUnreachableBucketForWhichItWaits`).

@@ -4,11 +4,17 @@ import static io.epochstore.cli.RepairEndToEndTest.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.emulator.control.EmulatorClient;
+import io.epochstore.emulator.control.FaultAction;
+import io.epochstore.emulator.control.FaultRule;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +54,31 @@ class BucketEndToEndTest {
             assertThat(runCommand(0, "inspect", "buckets/copy/V3", store)).contains("RETIRED");
             assertThat(runCommand(0, "bucket", "list", "--json", store)).contains("\"record\":3");
             runCommand(0, "fsck", store);
+        }
+    }
+
+    @Test
+    void collectionNamesTheUnreachableBucketForWhichItWaits(@TempDir Path directory) throws InterruptedException {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1);
+                var emulator = new EmulatorClient(
+                        cluster.processes().getEmulatorEndpoint().orElseThrow())) {
+            String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
+            runCommand(0, "segment", "create", "truck", server);
+            emulator.addFault(FaultRule.of(new FaultAction.Fail(500)));
+
+            var error = new StringWriter();
+            CompletableFuture<Integer> exitCode = CompletableFuture.supplyAsync(
+                    () -> Main.createCommandLine()
+                            .setOut(new PrintWriter(new StringWriter()))
+                            .setErr(new PrintWriter(error, /* autoFlush= */ true))
+                            .execute("container", "collect", "--all", server),
+                    Thread::startVirtualThread);
+            RunningCluster.waitUntil(
+                    () -> exitCode.isDone() || !error.toString().isEmpty());
+            assertThat(error.toString()).contains("Waiting for bucket 0, which is unreachable from node-");
+
+            emulator.clearFaults();
+            assertThat(exitCode.join()).isZero();
         }
     }
 }

@@ -302,6 +302,8 @@ class CommandEndToEndTest {
         "segment read NAME --offset 11, 4, 11",
         "segment read NAME --offset -1, 2, -1",
         "segment read NAME --since yesterday, 2, yesterday",
+        "segment read NAME --since 2026-02-31T02:00:00Z, 2, 2026-02-31",
+        "segment read NAME --since 2026-02-29T02:00+01:00, 2, 2026-02-29",
         "segment truncate NAME 11, 4, 11",
         "segment retention NAME --max-age 30, 2, units",
         "segment retention NAME --max-age 6M, 2, months",

@@ -3,9 +3,15 @@ package io.epochstore.cli.client;
 import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.client.AdminClient;
+import io.epochstore.client.ClusterStatus;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.protocol.v1.Route;
 import java.time.Duration;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -38,13 +44,13 @@ public final class ContainerCommands {
     @Command(name = "compact", description = "Move every retained byte from the log and packs into segment chunks.")
     void compactContainers(
             @Mixin ContainerSelection selection, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
-        selection.runTask(connection, printer, "Compacted", AdminClient::compactContainer);
+        runMaintenance(selection, connection, printer, "Compacted", AdminClient::compactContainer);
     }
 
     @Command(name = "collect", description = "Delete all garbage chunks.")
     void collectContainers(
             @Mixin ContainerSelection selection, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
-        selection.runTask(connection, printer, "Collected", AdminClient::collectContainer);
+        runMaintenance(selection, connection, printer, "Collected", AdminClient::collectContainer);
     }
 
     @Command(name = "audit", description = "List a container's objects and mark the unreferenced ones as garbage.")
@@ -67,6 +73,37 @@ public final class ContainerCommands {
                     "Audited",
                     (admin, containerId) -> admin.auditContainer(containerId, minimumEpoch));
         }
+    }
+
+    private void runMaintenance(
+            ContainerSelection selection,
+            ConnectionOptions connection,
+            ResultPrinter printer,
+            String resultVerb,
+            ContainerSelection.Task task) {
+        selection.validateSelection();
+        try (EpochstoreClient client = connection.connectClient();
+                var _ = new ProgressReporter(spec, () -> formatUnreachableBuckets(client.getAdmin()))) {
+            selection.runTask(client, printer, resultVerb, task);
+        }
+    }
+
+    /** Returns an empty string if every node that responds reaches all buckets. */
+    private static String formatUnreachableBuckets(AdminClient admin) {
+        Map<Integer, SortedSet<String>> nodeIdsByBucket = new TreeMap<>();
+        admin.getClusterStatus()
+                .thenApply(ClusterStatus::nodeReports)
+                .exceptionally(_ -> Map.of())
+                .join()
+                .forEach((nodeId, report) -> report.getUnreachableBucketsList()
+                        .forEach(bucket -> nodeIdsByBucket
+                                .computeIfAbsent(bucket, _ -> new TreeSet<>())
+                                .add(nodeId)));
+        return nodeIdsByBucket.entrySet().stream()
+                .map(entry ->
+                        "Waiting for bucket %s, which is unreachable from %s. Restore it, or retire it ('epochstore bucket list')"
+                                .formatted(entry.getKey(), String.join(", ", entry.getValue())))
+                .collect(Collectors.joining(System.lineSeparator()));
     }
 
     private static String formatAuditProgress(AdminClient admin) {

@@ -26,13 +26,6 @@ final class ContainerSelection {
     private boolean all;
 
     /** Runs {@code task} on each selected container, and prints one result per container as progress. */
-    void runTask(ConnectionOptions connection, ResultPrinter printer, String resultVerb, Task task) {
-        validateSelection();
-        try (EpochstoreClient client = connection.connectClient()) {
-            runTask(client, printer, resultVerb, task);
-        }
-    }
-
     void runTask(EpochstoreClient client, ResultPrinter printer, String resultVerb, Task task) {
         Stream<Integer> selected = containerIds == null
                 ? IntStream.range(0, client.getContainerCount()).boxed()

@@ -4,8 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.client.EpochstoreClient;
 import java.time.Instant;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
+import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,17 +40,17 @@ final class StartOptions {
     }
 
     static final class TimeConverter implements ITypeConverter<Instant> {
-        /** Only the first form permits 24:00 and a leap second, and only the second a time without seconds. */
-        private static final DateTimeFormatter FORMAT = new DateTimeFormatterBuilder()
-                .appendOptional(DateTimeFormatter.ISO_INSTANT)
-                .appendOptional(DateTimeFormatter.ISO_OFFSET_DATE_TIME)
-                .toFormatter();
-
         @Override
         public Instant convert(String text) {
+            // ISO 8601 also permits a decimal comma.
+            String normalized = text.replace(',', '.');
             try {
-                // ISO 8601 also permits a decimal comma.
-                return FORMAT.parse(text.replace(',', '.'), Instant::from);
+                // Only the first form permits a time without seconds, and only the second 24:00 and a leap second.
+                try {
+                    return OffsetDateTime.parse(normalized).toInstant();
+                } catch (DateTimeParseException _) {
+                    return Instant.parse(normalized);
+                }
             } catch (DateTimeParseException malformed) {
                 throw new TypeConversionException(
                         "'%s' is not an ISO 8601 time with a zone, such as 2027-01-08T02:00:00Z".formatted(text));

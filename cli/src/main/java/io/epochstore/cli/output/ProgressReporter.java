@@ -13,11 +13,14 @@ public final class ProgressReporter implements AutoCloseable {
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
-    /** Starts the timer, whose thread calls {@code formatProgress}. */
+    /** Starts the timer, whose thread calls {@code formatProgress}. An empty result prints nothing. */
     public ProgressReporter(CommandSpec command, Supplier<String> formatProgress) {
         PrintWriter output = command.commandLine().getErr();
         var _ = timer.scheduleWithFixedDelay(
-                () -> output.println(formatProgress.get()), INTERVAL_SECONDS, INTERVAL_SECONDS, TimeUnit.SECONDS);
+                () -> formatProgress.get().lines().forEach(output::println),
+                INTERVAL_SECONDS,
+                INTERVAL_SECONDS,
+                TimeUnit.SECONDS);
     }
 
     @Override

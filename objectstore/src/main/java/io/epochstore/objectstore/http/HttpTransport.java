@@ -170,8 +170,9 @@ public final class HttpTransport implements AutoCloseable {
     private CompletableFuture<FullHttpResponse> sendOnConnection(
             ConnectionGroup group, HttpConnection connection, RequestHead head, ByteBuf body) {
         return sendWithResponseTimeout(connection, head, body).thenApply(response -> {
-            if (body.isReadable() && response.status().code() >= 300) {
-                // A server that refuses an upload may close the connection without announcing it.
+            if (response.status().code() >= (body.isReadable() ? 300 : 500)) {
+                // A server that refuses an upload may close the connection without announcing it. After a server error,
+                // the retry must be able to reach another of the host's addresses.
                 connection.close();
             } else if (connection.tryMarkIdle()) {
                 group.idleConnections().addFirst(connection);

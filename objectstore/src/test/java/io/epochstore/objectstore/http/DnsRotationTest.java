@@ -90,6 +90,16 @@ class DnsRotationTest {
         }
     }
 
+    @Test
+    void requestAfterAServerErrorResolvesTheHostAgain() throws IOException {
+        TestResolverProvider.setAddresses(OLD_ADDRESS);
+        assertThat(requestServerAddress("/keep-alive?404")).isEqualTo(OLD_ADDRESS);
+        TestResolverProvider.setAddresses(NEW_ADDRESS);
+        assertThat(requestServerAddress("/keep-alive?500")).isEqualTo(OLD_ADDRESS);
+
+        assertThat(requestServerAddress("/keep-alive")).isEqualTo(NEW_ADDRESS);
+    }
+
     private String requestServerAddress(String path) throws IOException {
         FullHttpResponse response = HttpTransport.awaitResponse(
                 transport.send(new RequestHead(HttpMethod.GET, path, ""), Unpooled.EMPTY_BUFFER));
@@ -97,7 +107,7 @@ class DnsRotationTest {
         return response.headers().get(ADDRESS_HEADER);
     }
 
-    /** Starts a server that reports its address, and takes the Connection header from the request's path. */
+    /** Starts a server that reports its address, and takes the Connection header from the request's path and the status from its query. */
     private static HttpServer startServer(String address, int port) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(address), port), 0);
         server.createContext("/", exchange -> {
@@ -105,7 +115,8 @@ class DnsRotationTest {
                 exchange.getResponseHeaders().set(ADDRESS_HEADER, address);
                 exchange.getResponseHeaders()
                         .set("Connection", exchange.getRequestURI().getPath().substring(1));
-                exchange.sendResponseHeaders(200, -1);
+                String query = exchange.getRequestURI().getQuery();
+                exchange.sendResponseHeaders(query == null ? 200 : Integer.parseInt(query), -1);
             }
         });
         server.start();

@@ -5,6 +5,7 @@ import static io.epochstore.server.rpc.call.Calls.completeCall;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AcceptRestoreRequest;
 import io.epochstore.protocol.v1.AdminResponse;
@@ -121,6 +122,10 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 .setMemoryBudgetBytes(budget.getCapacityBytes())
                 .addAllDamage(host.getDamageReports())
                 .addAllTakeovers(host.getTakeovers());
+        BucketDirectory buckets = store.getBuckets();
+        buckets.getRecord().listInUse().stream()
+                .filter(bucket -> !buckets.isReachable(bucket))
+                .forEach(report::addUnreachableBuckets);
         host.getServingContainers().forEach(container -> report.addContainers(toReport(container)));
         return report.build();
     }
