@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch of appends to one container: a table of fixed-width columns, and the payloads in the same order. There is no
@@ -38,6 +39,9 @@ public final class AppendColumns implements AutoCloseable {
     private ByteBuf payloads;
     private int payloadIndex;
     private boolean detached;
+
+    /** Indexed like the appends, and null until one has metadata. */
+    private @Nullable AppendMetadata @Nullable [] metadata;
 
     /**
      * Reads {@code count} records at {@code recordIndex}, and retains {@code buffer} until {@link #close}.
@@ -170,6 +174,22 @@ public final class AppendColumns implements AutoCloseable {
 
     public int getCrc32c(int index) {
         return (int) (values[index * COLUMN_COUNT + LENGTH_AND_CRC32C] >>> Integer.SIZE);
+    }
+
+    public boolean hasMetadata() {
+        return metadata != null;
+    }
+
+    public @Nullable AppendMetadata getMetadata(int index) {
+        return metadata == null ? null : metadata[index];
+    }
+
+    /** Call it before the batch is submitted. */
+    public void setMetadata(int index, AppendMetadata appendMetadata) {
+        if (metadata == null) {
+            metadata = new AppendMetadata[getCount()];
+        }
+        metadata[index] = appendMetadata;
     }
 
     /** Returns a view of all payloads, in which the first is at the view's position. */

@@ -31,6 +31,8 @@ public enum ErrorCode {
     RESEND_MISMATCH,
     /** The request states an outdated version. The exception's offset is the current version. */
     VERSION_MISMATCH,
+    /** A condition of an attribute update does not hold. The exception's offset is the index of the first such condition. */
+    ATTRIBUTE_MISMATCH,
     /** The segment's name is outside the caller's {@link NameScope}. */
     ACCESS_DENIED,
     /** A memory or queue limit is reached: retry after a backoff. */

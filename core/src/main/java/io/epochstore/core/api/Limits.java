@@ -11,5 +11,15 @@ public final class Limits {
     /** How many of a writer's latest appends can be retried and return their original offsets. */
     public static final int MAX_UNACKNOWLEDGED_APPENDS = 4096;
 
+    public static final int MAX_ATTRIBUTE_VALUE_BYTES = 4096;
+
+    /** The conditions, deletions and puts of one update together. */
+    public static final int MAX_ATTRIBUTE_UPDATE_ITEMS = 128;
+
+    /** The new and the expected values of one update together. */
+    public static final int MAX_ATTRIBUTE_UPDATE_BYTES = 2 * MAX_ATTRIBUTE_VALUE_BYTES;
+
+    public static final int MAX_ATTRIBUTE_PAGE_SIZE = 256;
+
     private Limits() {}
 }

@@ -72,6 +72,21 @@ public interface SegmentStore {
         return outcomes;
     }
 
+    /**
+     * Applies {@code update}, also to a sealed segment. A retry applies it again; only an update that is
+     * {@linkplain AppendColumns#setMetadata part of an append} is deduplicated.
+     */
+    CompletableFuture<SegmentInfo> updateAttributes(long segmentId, AttributeUpdate update);
+
+    /** Returns the {@code limit} attributes of {@code range} that have the highest indexes. A limit of 1 is a floor lookup. */
+    CompletableFuture<AttributeScan> scanAttributes(long segmentId, AttributeRange range, int limit);
+
+    /**
+     * Returns the range from the first append whose event time is at least {@code sinceMillis} to the end of the last whose event
+     * time is below {@code untilMillis}, limited to the retained bytes. It is empty if no such append precedes the other.
+     */
+    CompletableFuture<OffsetRange> findEventTimeRange(long segmentId, long sinceMillis, long untilMillis);
+
     /** Refuses all later appends. Idempotent. */
     CompletableFuture<SegmentInfo> sealSegment(long segmentId);
 
@@ -109,6 +124,12 @@ public interface SegmentStore {
 
     /** Starts to read up to {@code maxLength} bytes; {@link Long#MAX_VALUE} reads to the current length. */
     CompletableFuture<RangeRead> openRead(long segmentId, long offset, long maxLength);
+
+    /**
+     * Like {@link #openRead}, but does not wait to confirm ownership, so a fenced owner may report an outdated length or start
+     * offset. The bytes are correct, because durable bytes never change.
+     */
+    CompletableFuture<RangeRead> openUnconfirmedRead(long segmentId, long offset, long maxLength);
 
     <K> TailSession<K> openTailSession(TailListener<K> listener);
 }

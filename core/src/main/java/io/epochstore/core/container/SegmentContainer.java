@@ -2,6 +2,9 @@ package io.epochstore.core.container;
 
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.AppendResults;
+import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.api.AttributeScan;
+import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
@@ -9,6 +12,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.OffsetRange;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.PinStore;
@@ -29,6 +33,7 @@ import io.epochstore.core.write.command.CreateCommand;
 import io.epochstore.core.write.command.OpenWritersCommand;
 import io.epochstore.core.write.command.RemoveWriterCommand;
 import io.epochstore.core.write.command.SegmentCommand;
+import io.epochstore.core.write.command.UpdateAttributesCommand;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Futures;
@@ -80,6 +85,21 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     }
 
     @Override
+    public CompletableFuture<SegmentInfo> updateAttributes(long segmentId, AttributeUpdate update) {
+        return submitCommand(new UpdateAttributesCommand(segmentId, update));
+    }
+
+    @Override
+    public CompletableFuture<AttributeScan> scanAttributes(long segmentId, AttributeRange range, int limit) {
+        return submitQuery(queries -> queries.scanAttributes(segmentId, range, limit, scope));
+    }
+
+    @Override
+    public CompletableFuture<OffsetRange> findEventTimeRange(long segmentId, long sinceMillis, long untilMillis) {
+        return submitQuery(queries -> queries.findEventTimeRange(segmentId, sinceMillis, untilMillis, scope));
+    }
+
+    @Override
     public CompletableFuture<SegmentInfo> sealSegment(long segmentId) {
         return submitCommand(SegmentCommand.forSeal(segmentId));
     }
@@ -126,6 +146,11 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
                 submitQuery(queries -> queries.openRead(segmentId, nextOffset, remainingLength, scope, tenant));
         return submitQuery(queries ->
                 new ResumingRangeRead(queries.openRead(segmentId, offset, maxLength, scope, tenant), offset, opener));
+    }
+
+    @Override
+    public CompletableFuture<RangeRead> openUnconfirmedRead(long segmentId, long offset, long maxLength) {
+        return submitQuery(queries -> queries.openUnconfirmedRead(segmentId, offset, maxLength, scope, tenant));
     }
 
     @Override

@@ -86,6 +86,9 @@ final class History {
     /** A response that contradicts what the container had told a writer that has not asked for its removal. */
     record WriterStateLost(WriterKey writer, Outcome<?> outcome) implements Event {}
 
+    /** A condition or a scan that contradicts the updates of the acknowledged appends. */
+    record AttributesDiffered(long segmentId, String description) implements Event {}
+
     /** An applied sequence succeeded with other content. */
     record AlteredResendAcknowledged(Payload payload) implements Event {}
 

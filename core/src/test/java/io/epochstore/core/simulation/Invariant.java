@@ -18,6 +18,7 @@ interface Invariant extends NamedInvariant<History> {
                 new DamageIsContained(),
                 new SegmentsAreCreatedOnce(),
                 new WritersAreRemembered(),
+                new AttributesFollowAppends(),
                 new MemoryIsReleased());
     }
 }

@@ -29,6 +29,7 @@ final class Workload {
     private static final int OTHER_CLIENT_COUNT = 3;
     private static final int RUNS_PER_PAUSE_CLIENT = 4;
     private static final int RUNS_PER_WIDE_BATCH = 5;
+    private static final int RUNS_PER_ATTRIBUTE_CLIENT = 3;
 
     private final RunContext run;
     private final Simulation simulation;
@@ -58,6 +59,9 @@ final class Workload {
         if (choices.drawOneIn(RUNS_PER_PAUSE_CLIENT)) {
             clients.add(scheduler.forkAction("pause", this::runPauses));
         }
+        if (choices.drawOneIn(RUNS_PER_ATTRIBUTE_CLIENT)) {
+            clients.add(scheduler.forkAction("attributes", this::runAttributeClients));
+        }
         if (choices.drawOneIn(RUNS_PER_WIDE_BATCH)) {
             clients.add(scheduler.forkAction("wide-batch", this::runWideBatches));
         }
@@ -75,6 +79,14 @@ final class Workload {
             drawSegmentId()
                     .ifPresent(segmentId -> new WriterClient(run, router, segmentId)
                             .runAppends(() -> !stopped && simulation.getTimeMillis() < endMillis));
+            scheduler.sleep(choices.drawDuration(50, 500));
+        }
+    }
+
+    private void runAttributeClients() {
+        while (!stopped) {
+            drawSegmentId()
+                    .ifPresent(segmentId -> new AttributeClient(run, router, segmentId).runAppends(() -> !stopped));
             scheduler.sleep(choices.drawDuration(50, 500));
         }
     }

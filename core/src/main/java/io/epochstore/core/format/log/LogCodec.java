@@ -1,7 +1,11 @@
 package io.epochstore.core.format.log;
 
 import io.epochstore.core.api.AppendColumns;
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.AttributeKey;
+import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.layout.AttributeCodec;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.Envelope;
@@ -28,6 +32,8 @@ final class LogCodec {
     private static final int DELETE_SEGMENT = 6;
     private static final int SET_RETENTION = 7;
     private static final int REMOVE_WRITER = 8;
+    private static final int PUT_ATTRIBUTE = 9;
+    private static final int DELETE_ATTRIBUTES = 10;
 
     private static final int TYPICAL_OPERATION_BYTES = 48;
 
@@ -93,6 +99,17 @@ final class LogCodec {
                         .writeVarLong(open.lastSequence())
                         .writeLong(open.openToken());
             case RemoveWriter remove -> writer.writeByte(REMOVE_WRITER).writeUuid(remove.writerId());
+            case LogOperation.PutAttribute(long _, Attribute attribute) ->
+                AttributeCodec.writeValue(
+                        attribute,
+                        writer.writeByte(PUT_ATTRIBUTE)
+                                .writeLong(attribute.key().namespace())
+                                .writeLong(attribute.key().index()));
+            case LogOperation.DeleteAttributes(long _, AttributeRange range) ->
+                writer.writeByte(DELETE_ATTRIBUTES)
+                        .writeLong(range.namespace())
+                        .writeLong(range.firstIndex())
+                        .writeLong(range.lastIndex());
             case SealSegment _ -> writer.writeByte(SEAL_SEGMENT);
             case TruncateSegment truncate -> writer.writeByte(TRUNCATE_SEGMENT).writeVarLong(truncate.startOffset());
             case DeleteSegment delete -> writer.writeByte(DELETE_SEGMENT).writeString(delete.name());
@@ -123,6 +140,11 @@ final class LogCodec {
             case TRUNCATE_SEGMENT -> new TruncateSegment(segmentId, reader.readVarLong());
             case DELETE_SEGMENT -> new DeleteSegment(segmentId, reader.readString());
             case SET_RETENTION -> new SetRetention(segmentId, readRetention(reader));
+            case PUT_ATTRIBUTE ->
+                new LogOperation.PutAttribute(
+                        segmentId,
+                        AttributeCodec.readValue(new AttributeKey(reader.readLong(), reader.readLong()), reader));
+            case DELETE_ATTRIBUTES -> new LogOperation.DeleteAttributes(segmentId, readAttributeRange(reader));
             default -> throw reader.newUnknownTag("log operation", tag);
         };
     }
@@ -133,5 +155,11 @@ final class LogCodec {
 
     private static RetentionPolicy readRetention(BinaryReader reader) {
         return new RetentionPolicy(reader.readVarLong(), reader.readVarLong());
+    }
+
+    private static AttributeRange readAttributeRange(BinaryReader reader) {
+        var range = new AttributeRange(reader.readLong(), reader.readLong(), reader.readLong());
+        reader.check(range.firstIndex() <= range.lastIndex(), "%s is empty", range);
+        return range;
     }
 }

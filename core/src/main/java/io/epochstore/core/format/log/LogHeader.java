@@ -29,6 +29,9 @@ public final class LogHeader {
     private static final int SEGMENT_INDEX_BYTES = 2 * Long.BYTES + 3 * Integer.BYTES;
     private static final int CONTROL_OPERATION_BYTES = 96;
 
+    /** The decoded key and value of an attribute, besides the bytes of the value. */
+    private static final int ATTRIBUTE_BYTES = 64;
+
     private final LogKey key;
     private final String formattedKey;
     private final byte[] body;
@@ -36,6 +39,7 @@ public final class LogHeader {
     private final long commitTimeMillis;
     private final int appendCount;
     private final List<LogOperation> controlOperations;
+    private final long attributeHeapBytes;
 
     // One element for each segment.
     private final long[] segmentIds;
@@ -78,6 +82,11 @@ public final class LogHeader {
         reader.expectEnd();
         appendCount = operationCount - controls.size();
         controlOperations = List.copyOf(controls);
+        attributeHeapBytes = controls.stream()
+                .mapToLong(operation -> operation instanceof LogOperation.PutAttribute put
+                        ? ATTRIBUTE_BYTES + put.attribute().value().getSizeBytes()
+                        : 0)
+                .sum();
     }
 
     /** Reads one group into the arrays at {@code index} and into {@code controls}. Returns its operation count. */
@@ -160,6 +169,7 @@ public final class LogHeader {
     public long estimateHeapBytes() {
         return FIXED_BYTES
                 + (long) body.length
+                + attributeHeapBytes
                 + (long) SEGMENT_INDEX_BYTES * segmentIds.length
                 + (long) CONTROL_OPERATION_BYTES * controlOperations.size();
     }

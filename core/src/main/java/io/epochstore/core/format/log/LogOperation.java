@@ -1,5 +1,7 @@
 package io.epochstore.core.format.log;
 
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
 import java.util.UUID;
@@ -60,4 +62,13 @@ public sealed interface LogOperation {
 
     /** Replaces a segment's retention policy. */
     record SetRetention(long segmentId, RetentionPolicy retention) implements LogOperation {}
+
+    /** An operation that changes a segment's attributes. */
+    sealed interface AttributeOperation extends LogOperation {}
+
+    /** Sets one attribute. */
+    record PutAttribute(long segmentId, Attribute attribute) implements AttributeOperation {}
+
+    /** Deletes the attributes that {@code range} contains. */
+    record DeleteAttributes(long segmentId, AttributeRange range) implements AttributeOperation {}
 }

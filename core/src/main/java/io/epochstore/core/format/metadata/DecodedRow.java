@@ -42,12 +42,13 @@ public record DecodedRow(
     private static Object decodeValue(RowCodec codec, Table table, Row row) {
         return switch (table) {
             case COUNTERS, SEGMENT_NAMES, RETENTION_TIMES -> codec.decodeNumber(row);
-            case AUDIT_STATE, PENDING_MARKS, RETENTION_QUEUE -> row.getValue();
+            case AUDIT_STATE, ATTRIBUTE_EXPIRIES, PENDING_MARKS, RETENTION_QUEUE -> row.getValue();
             case SEGMENTS -> codec.decodeSegment(row);
             case HISTORIES -> HistoryRow.decode(codec, row);
             case FORK_LENGTHS -> codec.decodeNumber(row);
             case SEGMENT_PROGRESS -> codec.decodeProgress(row);
             case WRITERS -> codec.decodeWriter(row);
+            case ATTRIBUTES -> AttributeTables.decodeAttribute(codec, row);
             case PACKS -> codec.decodePack(row);
             case GARBAGE -> codec.decodeGarbage(row);
             case QUARANTINE -> codec.decodeQuarantine(row);

@@ -30,6 +30,12 @@ public final class MetadataBatch extends MetadataView {
         return changes;
     }
 
+    @Override
+    public AttributeTables.Batch getAttributes() {
+        AttributeTables view = super.getAttributes();
+        return new AttributeTables.Batch(view.codec, view.rows, changes);
+    }
+
     public boolean isEmpty() {
         return changes.getRowCount() == 0;
     }

@@ -57,6 +57,10 @@ public sealed class MetadataView permits MetadataBatch {
         return new MetadataBatch(codec, rows, new WriteBatch());
     }
 
+    public AttributeTables getAttributes() {
+        return new AttributeTables(codec, rows);
+    }
+
     public long getCounter(Counter counter) {
         return rows.get(Table.COUNTERS.encodeKey(counter.getCode()))
                 .map(codec::decodeNumber)

@@ -32,6 +32,9 @@ public enum Table {
 
     /** An index of the retention queue by segment, without the entries that are due immediately. */
     RETENTION_TIMES(15),
+    ATTRIBUTES(16),
+    /** An index of the attributes that expire, by expiry offset. It may list one that has since been replaced or deleted. */
+    ATTRIBUTE_EXPIRIES(17),
     PINS(20),
     PINNED_KEYS(21);
 

@@ -25,7 +25,7 @@ final class MarkingBatch {
         this.remainingRows = maxRows;
     }
 
-    /** Removes at most {@code maxRows} extents and writers, and returns how many of {@code segmentIds} it finished. Blocks. */
+    /** Removes at most {@code maxRows} attributes, extents and writers, and returns how many of {@code segmentIds} it finished. Blocks. */
     static int markSegments(
             MetadataBatch rows, BucketRecord buckets, List<Long> segmentIds, int maxRows, long timeMillis) {
         var batch = new MarkingBatch(rows, maxRows);
@@ -42,6 +42,15 @@ final class MarkingBatch {
         SegmentRow segment = rows.getSegment(segmentId)
                 .orElseThrow(
                         () -> new IllegalStateException("segment " + segmentId + " awaits marking but has no row"));
+        // Attributes come first, so that none that expires below the progress of the extents remains.
+        remainingRows -= segment.isDeleted()
+                ? rows.getAttributes().purgeSegment(segmentId, remainingRows)
+                : rows.getAttributes()
+                        .deleteExpired(
+                                segmentId,
+                                rows.getProgress(segmentId).markedOffset(),
+                                segment.startOffset(),
+                                remainingRows);
         removeExtents(segmentId, segment.isDeleted() ? Long.MAX_VALUE : segment.startOffset());
         if (segment.isDeleted()) {
             List<WriterKey> writers = rows.scanWriters(segmentId)

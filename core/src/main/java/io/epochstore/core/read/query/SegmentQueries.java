@@ -6,18 +6,23 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.api.AttributeScan;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.OffsetRange;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.read.range.SegmentReader;
 import io.epochstore.core.read.range.SegmentReaders;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OwnershipConfirmer;
+import io.epochstore.core.state.segment.AttributeRows;
 import io.epochstore.core.state.segment.CommitTimeBound;
 import io.epochstore.core.state.segment.CommittedState;
+import io.epochstore.core.state.segment.EventTimeIndex;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
@@ -134,22 +139,46 @@ public final class SegmentQueries {
         });
     }
 
+    public AttributeScan scanAttributes(long segmentId, AttributeRange range, int limit, NameScope scope) {
+        Rejections.checkAttributeRange(range);
+        Rejections.checkAtLeast("limit", limit, 1);
+        Rejections.checkAtMost("limit", limit, Limits.MAX_ATTRIBUTE_PAGE_SIZE);
+        return readLinearizably(snapshot -> {
+            SegmentState segment = snapshot.requireSegment(segmentId, scope);
+            return new AttributeScan(segment.toInfo(), AttributeRows.scanDescending(snapshot, segment, range, limit));
+        });
+    }
+
+    public OffsetRange findEventTimeRange(long segmentId, long sinceMillis, long untilMillis, NameScope scope) {
+        Rejections.checkAtLeast("sinceMillis", sinceMillis, 0);
+        Rejections.checkAtLeast("untilMillis", untilMillis, sinceMillis);
+        return readLinearizably(snapshot -> EventTimeIndex.findRange(
+                snapshot, snapshot.requireSegment(segmentId, scope), sinceMillis, untilMillis));
+    }
+
     public RangeRead openRead(long segmentId, long offset, long maxLength, NameScope scope, String tenant) {
+        return readLinearizably(planRead(segmentId, offset, maxLength, scope, tenant), RangeRead::close);
+    }
+
+    public RangeRead openUnconfirmedRead(long segmentId, long offset, long maxLength, NameScope scope, String tenant) {
+        return state.read(planRead(segmentId, offset, maxLength, scope, tenant));
+    }
+
+    private Function<Snapshot, RangeRead> planRead(
+            long segmentId, long offset, long maxLength, NameScope scope, String tenant) {
         Rejections.checkAtLeast("maxLength", maxLength, 0);
-        return readLinearizably(
-                snapshot -> {
-                    SegmentState segment = snapshot.requireSegment(segmentId, scope);
-                    Rejections.checkReadable(segment, offset);
-                    if (maxLength > 0) {
-                        Rejections.checkEndIsProved(segment, offset);
-                    }
-                    long endOffset = offset + Math.min(maxLength, segment.getLength() - offset);
-                    SegmentReader reader = readers.openReader(tenant, segmentId, offset, endOffset);
-                    // The first fetch overlaps the ownership confirmation.
-                    reader.prefetch();
-                    return new SegmentRangeRead(context, readers, segment.toInfo(), endOffset, reader);
-                },
-                RangeRead::close);
+        return snapshot -> {
+            SegmentState segment = snapshot.requireSegment(segmentId, scope);
+            Rejections.checkReadable(segment, offset);
+            if (maxLength > 0) {
+                Rejections.checkEndIsProved(segment, offset);
+            }
+            long endOffset = offset + Math.min(maxLength, segment.getLength() - offset);
+            SegmentReader reader = readers.openReader(tenant, segmentId, offset, endOffset);
+            // The first fetch overlaps the ownership confirmation.
+            reader.prefetch();
+            return new SegmentRangeRead(context, readers, segment.toInfo(), endOffset, reader);
+        };
     }
 
     private <T> T readLinearizably(Function<Snapshot, T> query) {

@@ -2,6 +2,7 @@ package io.epochstore.core.state.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.log.LogHeader;
@@ -50,7 +51,7 @@ public final class ChangedRows {
         maxPageSize = Math.clamp(output.getMaxPageBytes() / ROW_BYTES, 1, Integer.MAX_VALUE);
     }
 
-    /** Writes the counter, suspect interval, name, pending mark, segment and writer rows. */
+    /** Writes the counter, suspect interval, name, pending mark, segment, writer and attribute rows. */
     public static void writeRows(Snapshot snapshot, Output output) {
         var rows = new ChangedRows(snapshot, output);
         rows.writeCounters(output.prepareBatch());
@@ -59,6 +60,7 @@ public final class ChangedRows {
                 .forEach(chunk -> chunk.getHeader().getControlOperations().forEach(rows::writeNameAndPendingMark));
         rows.writeSegments();
         rows.writeWriters();
+        AttributeRows.writeRows(Lists.transform(snapshot.log(), LiveChunk::getHeader), output::prepareBatch);
     }
 
     private void writeCounters(MetadataBatch batch) {
@@ -86,7 +88,10 @@ public final class ChangedRows {
                 batch.deleteSegmentName(delete.name());
                 batch.putPendingMark(delete.segmentId());
             }
-            case LogOperation.SealSegment _, LogOperation.SetRetention _, LogOperation.WriterOperation _ -> {}
+            case LogOperation.SealSegment _,
+                    LogOperation.SetRetention _,
+                    LogOperation.WriterOperation _,
+                    LogOperation.AttributeOperation _ -> {}
         }
     }
 

@@ -1,6 +1,8 @@
 package io.epochstore.core.state.segment;
 
 import com.google.common.base.Utf8;
+import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
@@ -115,6 +117,26 @@ public final class Rejections {
                     "offset " + offset + " is below the start offset " + segment.getStartOffset() + " of segment "
                             + segment.getId(),
                     segment.getStartOffset());
+        }
+    }
+
+    public static void checkAttributeRange(AttributeRange range) {
+        checkAtLeast("attribute namespace", range.namespace(), 0);
+        checkAtLeast("lastIndex", range.lastIndex(), range.firstIndex());
+    }
+
+    public static void checkAttributeUpdate(AttributeUpdate update, boolean hasAppend) {
+        checkAtMost("attribute update item count", update.getItemCount(), Limits.MAX_ATTRIBUTE_UPDATE_ITEMS);
+        checkAtMost("attribute update size", update.sumValueBytes(), Limits.MAX_ATTRIBUTE_UPDATE_BYTES);
+        update.conditions()
+                .forEach(condition -> checkAttributeRange(condition.key().toRange()));
+        update.deletions().forEach(Rejections::checkAttributeRange);
+        for (AttributeUpdate.Put put : update.puts()) {
+            checkAttributeRange(put.key().toRange());
+            checkAtMost("attribute value size", put.value().getSizeBytes(), Limits.MAX_ATTRIBUTE_VALUE_BYTES);
+            if (put.expiresWithAppend() && !hasAppend) {
+                throw newInvalidArgument(put.key() + " expires with its append, but the update has no append");
+            }
         }
     }
 }

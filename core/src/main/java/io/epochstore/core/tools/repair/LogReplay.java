@@ -1,5 +1,6 @@
 package io.epochstore.core.tools.repair;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -12,6 +13,7 @@ import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.format.metadata.CheckpointRange;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.recovery.EpochRecord;
+import io.epochstore.core.state.segment.AttributeRows;
 import io.epochstore.core.state.segment.CommitTimeBound;
 import io.epochstore.core.state.segment.LiveChunk;
 import java.util.ArrayList;
@@ -82,6 +84,7 @@ final class LogReplay {
         }
         context.getLostEnds().forEach(this::addLostChunk);
         addSuspectIntervals();
+        AttributeRows.writeRows(Lists.transform(replayedHeaders, StoredLogHeader::header), () -> output);
     }
 
     /** The log is sealed, so the current time bounds every commit that no later chunk proves. */

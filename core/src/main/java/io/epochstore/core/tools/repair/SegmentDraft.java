@@ -251,7 +251,7 @@ final class SegmentDraft {
                 retentionVersion++;
                 uncertainties.remove(Uncertainty.RETENTION);
             }
-            case LogOperation.WriterOperation _ -> {}
+            case LogOperation.WriterOperation _, LogOperation.AttributeOperation _ -> {}
         }
     }
 }

@@ -103,6 +103,11 @@ final class SurvivingRows {
                 entry.streamValues().limit(1).map(codec::decodeQuarantine).forEach(quarantine::add);
             case PINS, PINNED_KEYS -> {} // A backup that loses its pin fails, and the audit finds the keys.
             case PENDING_MARKS, EXTENTS, DAMAGED_EXTENTS -> {} // The rebuild of the extents replaces these.
+            case ATTRIBUTES, ATTRIBUTE_EXPIRIES ->
+                entry.streamPublished()
+                        .limit(1)
+                        .filter(row -> !row.isTombstone())
+                        .forEach(output.getChanges()::put);
             case RETENTION_QUEUE, RETENTION_TIMES -> {} // Without their counter, the next owner rebuilds them.
         }
     }

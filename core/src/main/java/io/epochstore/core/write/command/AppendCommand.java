@@ -2,6 +2,7 @@ package io.epochstore.core.write.command;
 
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.AppendColumns;
+import io.epochstore.core.api.AppendMetadata;
 import io.epochstore.core.api.AppendResults;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
@@ -37,6 +38,7 @@ public final class AppendCommand extends Command<AppendResults> {
     protected long validate() {
         Rejections.checkAtMost("batch item count", appends.getCount(), Limits.MAX_BATCH_ITEMS);
         long validPayloadBytes = 0;
+        long metadataChargeBytes = 0;
         var checksum = new CRC32C();
         ByteBuffer payloads = appends.viewPayloads();
         for (int index = 0; index < appends.getCount(); index++) {
@@ -44,13 +46,17 @@ public final class AppendCommand extends Command<AppendResults> {
             checksum.update(payloads.limit(payloads.position() + appends.getLength(index)));
             try {
                 validateAppend(index, (int) checksum.getValue());
+                AppendMetadata metadata = appends.getMetadata(index);
+                if (metadata != null) {
+                    metadataChargeBytes += AttributeMachine.validateMetadata(metadata, /* hasAppend= */ true);
+                }
                 validPayloadBytes += appends.getLength(index);
             } catch (ContainerException rejection) {
                 results.setOutcome(index, toFailure(rejection));
             }
         }
         Rejections.checkAtMost("batch payload size", validPayloadBytes, Limits.MAX_BATCH_BYTES);
-        return Charges.computeForAppends(appends.getCount(), appends.getPayloadBytes());
+        return Charges.computeForAppends(appends.getCount(), appends.getPayloadBytes()) + metadataChargeBytes;
     }
 
     private void validateAppend(int index, int crc32c) {
@@ -75,6 +81,12 @@ public final class AppendCommand extends Command<AppendResults> {
     void pinRows(CachedRows rows, long serial) {
         rows.writers.pinWriters(appends, serial);
         rows.segments.pinSegments(appends, serial);
+        for (int index = 0; appends.hasMetadata() && index < appends.getCount(); index++) {
+            AppendMetadata metadata = appends.getMetadata(index);
+            if (metadata != null && results.getFailure(index) == null) {
+                AttributeMachine.pinRows(rows, appends.getSegmentId(index), metadata, serial);
+            }
+        }
     }
 
     @Override
@@ -82,16 +94,16 @@ public final class AppendCommand extends Command<AppendResults> {
         int payloadPosition = 0;
         for (int index = 0; index < appends.getCount(); index++) {
             if (results.getFailure(index) == null) {
-                applyAppend(machine, index, payloadPosition);
+                applyAppend(machine, index, payloadPosition, serial);
             }
             payloadPosition += appends.getLength(index);
         }
         return results;
     }
 
-    private void applyAppend(StateMachine machine, int index, int payloadPosition) {
+    private void applyAppend(StateMachine machine, int index, int payloadPosition, long serial) {
         try {
-            long offset = machine.append(appends, index, payloadPosition, getScope());
+            long offset = machine.append(appends, index, payloadPosition, getScope(), serial);
             if (offset == StateMachine.DUPLICATE) {
                 addDuplicate(index, machine.getDuplicateResolver());
             } else {

@@ -3,7 +3,7 @@ package io.epochstore.core.write.command;
 import java.util.Arrays;
 import java.util.Comparator;
 
-/** The segment, name and writer rows on which the state machine works. Confined to the epoch's executor. */
+/** The segment, name, writer and attribute rows on which the state machine works. Confined to the epoch's executor. */
 final class CachedRows implements AutoCloseable {
     private static final Comparator<RowTable<?, ?>> LARGEST_FIRST =
             Comparator.comparingLong(table -> -table.getSizeBytes());
@@ -11,6 +11,7 @@ final class CachedRows implements AutoCloseable {
     final SegmentRows segments;
     final NameRows names;
     final WriterRows writers;
+    final AttributeCache attributes;
 
     private final RowTable<?, ?>[] tables;
     private final RowCacheBudget.Share share;
@@ -21,20 +22,23 @@ final class CachedRows implements AutoCloseable {
         segments = new SegmentRows(maxRowCount, hashSeed);
         names = new NameRows(maxRowCount, hashSeed);
         writers = new WriterRows(maxRowCount, hashSeed);
-        tables = new RowTable<?, ?>[] {segments, names, writers};
+        attributes = new AttributeCache(maxRowCount, hashSeed);
+        tables = new RowTable<?, ?>[] {segments, names, writers, attributes};
     }
 
     boolean hasUnloadedRows() {
-        return segments.hasUnloaded() || names.hasUnloaded() || writers.hasUnloaded();
+        return segments.hasUnloaded() || names.hasUnloaded() || writers.hasUnloaded() || attributes.hasUnloaded();
     }
 
     /** Returns the load of the rows pinned since the previous call. */
     RowLoad planLoad() {
-        return new RowLoad(segments.takeUnloaded(), names.takeUnloaded(), writers.takeUnloaded());
+        return new RowLoad(
+                segments.takeUnloaded(), names.takeUnloaded(), writers.takeUnloaded(), attributes.takeUnloaded());
     }
 
     /** Takes the excess from the largest table first, so that short-lived writers do not displace their segments. */
     void evictRows(long committedCommandSerial) {
+        attributes.removeCommittedDeletions(committedCommandSerial);
         long targetBytes = getSizeBytes() - share.updateSize(getSizeBytes());
         Arrays.sort(tables, LARGEST_FIRST);
         for (RowTable<?, ?> table : tables) {
@@ -50,6 +54,6 @@ final class CachedRows implements AutoCloseable {
     }
 
     private long getSizeBytes() {
-        return segments.getSizeBytes() + names.getSizeBytes() + writers.getSizeBytes();
+        return segments.getSizeBytes() + names.getSizeBytes() + writers.getSizeBytes() + attributes.getSizeBytes();
     }
 }

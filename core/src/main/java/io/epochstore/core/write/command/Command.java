@@ -7,7 +7,12 @@ import io.epochstore.core.write.commit.PendingRequest;
 
 /** One mutation request. All its operations go into one log chunk. */
 public abstract sealed class Command<T> extends PendingRequest<T>
-        permits AppendCommand, OpenWritersCommand, RemoveWriterCommand, CreateCommand, SegmentCommand {
+        permits AppendCommand,
+                OpenWritersCommand,
+                RemoveWriterCommand,
+                CreateCommand,
+                SegmentCommand,
+                UpdateAttributesCommand {
     private NameScope scope = NameScope.ALL;
 
     /** Restricts the command to the segments in {@code scope}. Call it before {@link #admit}. */

@@ -1,10 +1,13 @@
 package io.epochstore.core.write.command;
 
 import com.google.common.collect.Maps;
+import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.metadata.AttributeTables;
 import io.epochstore.core.state.epoch.EpochContext;
+import io.epochstore.core.state.segment.AttributeRows;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
@@ -18,7 +21,8 @@ import java.util.function.BiFunction;
 record RowLoad(
         RowTable.Load<Long, SegmentState> segments,
         RowTable.Load<String, NameRows.Binding> names,
-        RowTable.Load<WriterKey, WriterState> writers) {
+        RowTable.Load<WriterKey, WriterState> writers,
+        RowTable.Load<AttributeTables.Key, Attribute> attributes) {
     private static final int MAX_CONCURRENT_ROW_READS = 256;
 
     /**
@@ -29,6 +33,7 @@ record RowLoad(
         List<Runnable> actions = List.of(
                 readRows(context, state, segments, Snapshot::loadSegments),
                 readRows(context, state, writers, Snapshot::loadWriters),
+                readRows(context, state, attributes, AttributeRows::loadAll),
                 readRows(context, state, names, RowLoad::loadNames));
         return () -> actions.forEach(Runnable::run);
     }
@@ -59,6 +64,7 @@ record RowLoad(
         segments.installFailure(failure);
         names.installFailure(failure);
         writers.installFailure(failure);
+        attributes.installFailure(failure);
     }
 
     private static Map<String, NameRows.Binding> loadNames(Snapshot snapshot, List<String> names) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A row is evicted only after the last command that pinned it has been applied and its changes have committed, so a
  * reload from a later snapshot restores the same value.
  */
-abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows {
+abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, AttributeCache {
     /** The heap size of a row with its share of the empty ones. */
     static final int ROW_BYTES = 208;
 
@@ -100,6 +101,19 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows {
         int row = findOrInsertRow(key);
         setRow(row, value);
         pinRow(row, commandSerial);
+    }
+
+    /** Records the absence of every row whose key is selected, loaded or not. It scans the whole table, and pins nothing. */
+    final void clearRows(Predicate<Key> isSelected) {
+        for (Key key : evictionOrder) {
+            if (isSelected.test(key)) {
+                setRow(probeRow(key.first, key.second, key.third), null);
+            }
+        }
+    }
+
+    final boolean isLoaded(int row) {
+        return hasFlag(row, LOADED);
     }
 
     /** Returns whether the pinned {@code row} exists, or throws {@link ContainerException} if it is unreadable. */

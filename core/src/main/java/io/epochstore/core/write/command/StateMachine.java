@@ -2,6 +2,7 @@ package io.epochstore.core.write.command;
 
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.AppendColumns;
+import io.epochstore.core.api.AppendMetadata;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.NameScope;
@@ -15,6 +16,7 @@ import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.write.commit.GroupCommit;
+import java.util.List;
 import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,7 @@ final class StateMachine {
     private final NameVersions nameVersions;
     private final CachedRows rows;
     private final WriterRows writers;
+    private final AttributeMachine attributes;
 
     /** The source of segment ids and writer generations. Sharing it keeps generations unique after a writer is removed. */
     private long nextSerial;
@@ -55,10 +58,15 @@ final class StateMachine {
         this.nameVersions = nameVersions;
         this.rows = rows;
         this.writers = rows.writers;
+        this.attributes = new AttributeMachine(log, rows);
     }
 
     DuplicateResolver getDuplicateResolver() {
         return duplicateResolver;
+    }
+
+    AttributeMachine getAttributes() {
+        return attributes;
     }
 
     boolean hasCounters() {
@@ -161,7 +169,7 @@ final class StateMachine {
      * fenced process cannot mistake its successor's append for its own. Deduplication precedes the other checks, so that
      * a retry succeeds.
      */
-    long append(AppendColumns appends, int index, int payloadPosition, NameScope scope) {
+    long append(AppendColumns appends, int index, int payloadPosition, NameScope scope, long commandSerial) {
         int segment = rows.segments.requireRow(appends.getSegmentId(index), scope);
         int writer = writers.findWriter(appends, index);
         checkAcknowledgedSequence(appends, index, writer);
@@ -189,9 +197,16 @@ final class StateMachine {
             throw newRejection(ErrorCode.OFFSET_MISMATCH, appends, index, reason, offset);
         }
 
+        AppendMetadata metadata = appends.getMetadata(index);
+        List<LogOperation.AttributeOperation> attributeOperations = metadata == null
+                ? List.of()
+                : attributes.planOperations(appends.getSegmentId(index), metadata, appends.getLength(index));
         rows.segments.setLength(segment, offset + appends.getLength(index));
         writers.applyAppend(writer, appends, index);
         log.addAppend(appends, index, payloadPosition, offset);
+        if (metadata != null) {
+            attributes.applyOperations(attributeOperations, commandSerial);
+        }
         return offset;
     }
 

@@ -1,6 +1,8 @@
 package io.epochstore.core.write.commit;
 
 import com.google.common.base.Utf8;
+import io.epochstore.core.api.AttributeUpdate;
+import io.epochstore.core.api.Limits;
 import io.epochstore.core.format.log.LogOperation;
 
 /**
@@ -19,7 +21,7 @@ public final class Charges {
     /** The part of that charge that an append returns at its commit, after which only its encoded header remains. */
     static final int UNCOMMITTED_APPEND_BYTES = 384;
 
-    /** For each byte of a name, which a log chunk's header holds both encoded and decoded. */
+    /** For each byte of a name or an attribute value, which a log chunk's header holds both encoded and decoded. */
     private static final int NAME_MULTIPLIER = 16;
 
     /** A batch of appends, until its reply. */
@@ -29,6 +31,11 @@ public final class Charges {
     private static final int APPEND_BYTES = 2048;
     private static final int OPENING_BYTES = 3072;
 
+    /** A condition, deletion or put of an attribute with its cached row, until its reply. */
+    private static final int ATTRIBUTE_ITEM_BYTES = 2048;
+
+    private static final int PINNED_ATTRIBUTE_BYTES = 7 * Limits.MAX_ATTRIBUTE_VALUE_BYTES;
+
     private Charges() {}
 
     public static long computeForAppends(long appendCount, long payloadBytes) {
@@ -37,6 +44,16 @@ public final class Charges {
 
     public static long computeForOpenings(long writerCount) {
         return CALL_BYTES + writerCount * OPENING_BYTES;
+    }
+
+    /** Returns the charge of an update until its reply. The row that a condition pins may hold the largest value. */
+    public static long computeForAttributes(AttributeUpdate update) {
+        return computeForAttributes(update.getItemCount(), update.sumValueBytes())
+                + (long) update.conditions().size() * PINNED_ATTRIBUTE_BYTES;
+    }
+
+    public static long computeForAttributes(long itemCount, long valueBytes) {
+        return itemCount * ATTRIBUTE_ITEM_BYTES + NAME_MULTIPLIER * valueBytes;
     }
 
     /** Like {@link #computeForOperation}, for an append of {@code length} bytes. */
@@ -50,6 +67,8 @@ public final class Charges {
                 + switch (operation) {
                     case LogOperation.CreateSegment create -> NAME_MULTIPLIER * Utf8.encodedLength(create.name());
                     case LogOperation.DeleteSegment delete -> NAME_MULTIPLIER * Utf8.encodedLength(delete.name());
+                    case LogOperation.PutAttribute put ->
+                        NAME_MULTIPLIER * put.attribute().value().getSizeBytes();
                     default -> 0;
                 };
     }

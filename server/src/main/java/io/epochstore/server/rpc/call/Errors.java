@@ -59,6 +59,7 @@ public final class Errors {
             case RESEND_MISMATCH -> ErrorReason.RESEND_MISMATCH;
             case SEQUENCE_GAP -> ErrorReason.SEQUENCE_GAP;
             case VERSION_MISMATCH -> ErrorReason.VERSION_MISMATCH;
+            case ATTRIBUTE_MISMATCH -> ErrorReason.ATTRIBUTE_MISMATCH;
             case ACCESS_DENIED -> ErrorReason.ACCESS_DENIED;
             case OVERLOADED -> ErrorReason.OVERLOADED;
             case INTERNAL -> ErrorReason.INTERNAL;

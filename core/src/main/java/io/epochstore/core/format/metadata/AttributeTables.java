@@ -1,0 +1,155 @@
+package io.epochstore.core.format.metadata;
+
+import com.google.common.collect.Lists;
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.AttributeKey;
+import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.format.layout.AttributeCodec;
+import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.table.KeyBound;
+import io.epochstore.core.format.table.Row;
+import io.epochstore.core.format.table.TableView;
+import io.epochstore.core.format.table.WriteBatch;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Reads the attribute rows of one version of the tables. Methods block, as those of {@link MetadataView} do.
+ *
+ * <p>Indexes are stored in descending order, so that a floor lookup is a forward seek.
+ */
+public sealed class AttributeTables {
+    final RowCodec codec;
+    final TableView rows;
+
+    AttributeTables(RowCodec codec, TableView rows) {
+        this.codec = codec;
+        this.rows = rows;
+    }
+
+    /** An attribute key within its container. */
+    public record Key(long segmentId, AttributeKey attributeKey) {}
+
+    /** Looks up {@code keys} in parallel. The results have the same order, and include expired attributes. */
+    public List<Optional<Attribute>> getAll(List<Key> keys) {
+        return rows.getAll(keys.stream().map(AttributeTables::encodeKey).toList()).stream()
+                .map(found -> found.map(row -> decodeAttribute(codec, row)))
+                .toList();
+    }
+
+    /** Scans {@code range} by descending index, expired attributes included. */
+    public Stream<Attribute> scanDescending(long segmentId, AttributeRange range) {
+        return scanRows(segmentId, range).map(row -> decodeAttribute(codec, row));
+    }
+
+    final Stream<Row> scanRows(long segmentId, AttributeRange range) {
+        return rows.scan(
+                Table.ATTRIBUTES.encodeKey(segmentId, range.namespace(), invertOrder(range.lastIndex())),
+                Table.ATTRIBUTES.getEnd(segmentId, range.namespace(), invertOrder(range.firstIndex())));
+    }
+
+    static Attribute decodeAttribute(RowCodec codec, Row row) {
+        return codec.decodeValue(row, value -> AttributeCodec.readValue(decodeKey(codec, row, 1), value));
+    }
+
+    private static AttributeKey decodeKey(RowCodec codec, Row row, int namespaceFieldIndex) {
+        return new AttributeKey(
+                codec.decodeKeyField(row.getKey(), namespaceFieldIndex),
+                invertOrder(codec.decodeKeyField(row.getKey(), namespaceFieldIndex + 1)));
+    }
+
+    private static byte[] encodeKey(Key key) {
+        return Table.ATTRIBUTES.encodeKey(
+                key.segmentId(),
+                key.attributeKey().namespace(),
+                invertOrder(key.attributeKey().index()));
+    }
+
+    /** Maps descending signed order to ascending unsigned order, and back. */
+    private static long invertOrder(long index) {
+        return index ^ Long.MAX_VALUE;
+    }
+
+    /** Changes the attribute rows of a {@link MetadataBatch}. Its reads see its own writes. Not thread-safe. */
+    public static final class Batch extends AttributeTables {
+        private final WriteBatch changes;
+
+        Batch(RowCodec codec, TableView rowsWithChanges, WriteBatch changes) {
+            super(codec, rowsWithChanges);
+            this.changes = changes;
+        }
+
+        public void putAttribute(long segmentId, Attribute attribute) {
+            AttributeKey key = attribute.key();
+            changes.put(new Row(
+                    encodeKey(new Key(segmentId, key)),
+                    AttributeCodec.writeValue(attribute, new BinaryWriter()).toByteArray()));
+            if (attribute.expiryOffset() != Attribute.NEVER_EXPIRES) {
+                byte[] expiryKey = Table.ATTRIBUTE_EXPIRIES.encodeKey(
+                        segmentId, attribute.expiryOffset(), key.namespace(), invertOrder(key.index()));
+                changes.put(new Row(expiryKey, new byte[0]));
+            }
+        }
+
+        /** Deletes up to {@code maxCount} attributes from the top of {@code range}, and returns the part that may hold more. */
+        public Optional<AttributeRange> deleteRange(long segmentId, AttributeRange range, int maxCount) {
+            if (range.firstIndex() == range.lastIndex()) {
+                changes.delete(encodeKey(new Key(segmentId, new AttributeKey(range.namespace(), range.firstIndex()))));
+                return Optional.empty();
+            }
+            int deletedCount = 0;
+            for (Iterator<Row> remaining = scanRows(segmentId, range).iterator(); remaining.hasNext(); ) {
+                Row row = remaining.next();
+                if (deletedCount++ == maxCount) {
+                    return Optional.of(new AttributeRange(
+                            range.namespace(),
+                            range.firstIndex(),
+                            decodeKey(codec, row, 1).index()));
+                }
+                changes.delete(row.getKey());
+            }
+            return Optional.empty();
+        }
+
+        /**
+         * Processes up to {@code maxCount} expiries from {@code minOffset} to {@code startOffset}, and returns their number.
+         * An attribute that has been replaced stays.
+         */
+        public int deleteExpired(long segmentId, long minOffset, long startOffset, int maxCount) {
+            List<Row> expiries = rows.scan(
+                            Table.ATTRIBUTE_EXPIRIES.encodeKey(segmentId, minOffset),
+                            Table.ATTRIBUTE_EXPIRIES.getEnd(segmentId, startOffset))
+                    .limit(maxCount)
+                    .toList();
+            rows.forEach(
+                    Lists.transform(expiries, expiry -> encodeKey(new Key(segmentId, decodeKey(codec, expiry, 2)))),
+                    found -> found.filter(row -> decodeAttribute(codec, row).isExpired(startOffset))
+                            .ifPresent(row -> changes.delete(row.getKey())));
+            expiries.forEach(expiry -> changes.delete(expiry.getKey()));
+            return expiries.size();
+        }
+
+        /**
+         * Deletes up to {@code maxCount} rows of a deleted segment, and returns their number. The segment's pending mark keeps
+         * the last deleted key, so that the next call does not cross the tombstones.
+         */
+        public int purgeSegment(long segmentId, int maxCount) {
+            byte[] markKey = Table.PENDING_MARKS.encodeKey(segmentId);
+            KeyBound cursor =
+                    KeyBound.before(rows.get(markKey).map(Row::getValue).orElse(new byte[0]));
+            int deletedCount = 0;
+            for (Table table : List.of(Table.ATTRIBUTES, Table.ATTRIBUTE_EXPIRIES)) {
+                Iterator<Row> remaining = rows.scan(table.encodeKey(segmentId), cursor, table.getEnd(segmentId))
+                        .iterator();
+                for (; deletedCount < maxCount && remaining.hasNext(); deletedCount++) {
+                    byte[] key = remaining.next().getKey();
+                    changes.delete(key);
+                    changes.put(new Row(markKey, key));
+                }
+            }
+            return deletedCount;
+        }
+    }
+}

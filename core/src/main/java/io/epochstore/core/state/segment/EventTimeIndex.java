@@ -1,0 +1,84 @@
+package io.epochstore.core.state.segment;
+
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.AttributeKey;
+import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.api.AttributeUpdate;
+import io.epochstore.core.api.AttributeValue;
+import io.epochstore.core.api.OffsetRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Maps event times to offsets, in reserved attribute namespaces. Event times may have any order, so each end of a range has an
+ * index of its own, which a floor lookup searches. Entries expire with their appends.
+ *
+ * <ul>
+ *   <li>Starts: an append that raises the maximum time has an entry at the previous maximum plus one.
+ *   <li>Ends: each append has an entry at its time, and deletes all entries with higher times.
+ * </ul>
+ */
+public final class EventTimeIndex {
+    /** Holds the maximum event time, and that of the latest append. */
+    public static final AttributeKey STATE_KEY = new AttributeKey(-1, 0);
+
+    /** The most conditions, deletions and puts that one event time adds to an append. */
+    public static final int MAX_ITEM_COUNT = 5;
+
+    public static final int MAX_VALUE_BYTES = 4 * Long.BYTES;
+
+    private static final long STARTS_NAMESPACE = -2;
+    private static final long ENDS_NAMESPACE = -3;
+    private static final AttributeValue INITIAL_STATE = AttributeValue.ofLongs(-1, -1);
+
+    private EventTimeIndex() {}
+
+    /** Returns the update for an append at {@code offsets}, given the value of {@link #STATE_KEY}. */
+    public static AttributeUpdate planUpdate(Optional<AttributeValue> state, long timeMillis, OffsetRange offsets) {
+        long maxTimeMillis = state.orElse(INITIAL_STATE).getLong(0);
+        long lastTimeMillis = state.orElse(INITIAL_STATE).getLong(1);
+        List<AttributeUpdate.Put> puts = new ArrayList<>();
+        if (timeMillis != lastTimeMillis) {
+            puts.add(new AttributeUpdate.Put(
+                    STATE_KEY, AttributeValue.ofLongs(Math.max(maxTimeMillis, timeMillis), timeMillis)));
+        }
+        if (timeMillis > maxTimeMillis) {
+            puts.add(createEntry(STARTS_NAMESPACE, maxTimeMillis + 1, offsets.startOffset()));
+        }
+        puts.add(createEntry(ENDS_NAMESPACE, timeMillis, offsets.endOffset()));
+        List<AttributeRange> deletions = timeMillis < lastTimeMillis
+                ? List.of(new AttributeRange(ENDS_NAMESPACE, timeMillis + 1, lastTimeMillis))
+                : List.of();
+        return new AttributeUpdate(List.of(), deletions, puts);
+    }
+
+    /** Implements {@link io.epochstore.core.api.SegmentStore#findEventTimeRange}. Blocks. */
+    public static OffsetRange findRange(Snapshot snapshot, SegmentState segment, long sinceMillis, long untilMillis) {
+        long maxTimeMillis = findFloor(snapshot, segment, STATE_KEY.toRange())
+                .orElse(INITIAL_STATE)
+                .getLong(0);
+        long startOffset = sinceMillis > maxTimeMillis
+                ? segment.getLength()
+                : findOffset(snapshot, segment, STARTS_NAMESPACE, sinceMillis);
+        long endOffset = findOffset(snapshot, segment, ENDS_NAMESPACE, untilMillis - 1);
+        return new OffsetRange(startOffset, Math.max(startOffset, endOffset));
+    }
+
+    private static long findOffset(Snapshot snapshot, SegmentState segment, long namespace, long timeMillis) {
+        return findFloor(snapshot, segment, AttributeRange.upTo(namespace, timeMillis))
+                .map(entry -> Math.max(segment.getStartOffset(), entry.getLong(0)))
+                .orElse(segment.getStartOffset());
+    }
+
+    private static Optional<AttributeValue> findFloor(Snapshot snapshot, SegmentState segment, AttributeRange range) {
+        return AttributeRows.scanDescending(snapshot, segment, range, 1).stream()
+                .findFirst()
+                .map(Attribute::value);
+    }
+
+    private static AttributeUpdate.Put createEntry(long namespace, long timeMillis, long offset) {
+        return new AttributeUpdate.Put(
+                new AttributeKey(namespace, timeMillis), AttributeValue.ofLongs(offset), /* expiresWithAppend= */ true);
+    }
+}
