@@ -8,7 +8,7 @@ public enum HeapShare {
     MUTATIONS(9),
     /** The segment, name and writer rows that mutations have used. */
     ROWS(3),
-    /** The rows and table chunks of publications and merges. */
+    /** The plans of checkpoints, and the rows and table chunks of publications and merges. */
     TABLE_WRITES(3),
     /** The table blocks that cache misses are fetching. */
     TABLE_READS(1),

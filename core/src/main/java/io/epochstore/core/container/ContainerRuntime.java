@@ -102,6 +102,10 @@ public final class ContainerRuntime implements ContainerFactory {
                 new WallClockHistory(environment.clock()));
     }
 
+    public BlockCache getBlockCache() {
+        return node.blockCache();
+    }
+
     @Override
     public Container createContainer(int containerId, long loadBytesPerSecond) {
         checkArgument(

@@ -16,19 +16,25 @@ import org.jspecify.annotations.Nullable;
  * capacity, so that a long scan cannot evict them. This is Guava's cache and not Caffeine, whose eviction is randomized
  * and would break the replay of a simulation.
  *
- * <p>The cache, by default a quarter of the heap, has no {@link HeapShare}: its references are soft, so it yields to the budgets.
+ * <p>The cache, by default a quarter of the heap, has no {@link HeapShare}: a node {@linkplain #resizeBlocks resizes} it to
+ * what the budgets leave free. Its references are also soft, which alone would free it only after minutes of full collections.
  */
 public final class BlockCache {
     private static final int BLOCK_OVERHEAD_BYTES = 160;
 
     private static final long MIN_LOAD_BUDGET_BYTES = 4 << 20;
 
+    /** Without any cached block, each lookup would read a block of every run. */
+    private static final int MIN_CAPACITY_DIVISOR = 8;
+
     /** Identifies a block by its chunk and its number in that chunk. */
     record BlockId(TableKey chunk, int number) {}
 
     private final Cache<TableKey, BlockIndex> indexes;
-    private final Cache<BlockId, Block> blocks;
     private final MemoryBudget loadBudget;
+    private final long maxBlockCapacityBytes;
+    private long blockCapacityBytes;
+    private volatile Cache<BlockId, Block> blocks;
 
     public BlockCache(long capacityBytes) {
         loadBudget = MemoryBudget.createStandalone(
@@ -39,11 +45,40 @@ public final class BlockCache {
                 .<TableKey, BlockIndex>weigher((_, index) -> index.estimateHeapBytes())
                 .softValues()
                 .build();
-        blocks = CacheBuilder.newBuilder()
-                .maximumWeight(capacityBytes - indexCapacityBytes)
-                .<BlockId, Block>weigher((_, block) -> BLOCK_OVERHEAD_BYTES + block.getSizeBytes())
+        maxBlockCapacityBytes = capacityBytes - indexCapacityBytes;
+        blockCapacityBytes = maxBlockCapacityBytes;
+        blocks = createBlockCache(blockCapacityBytes);
+    }
+
+    private static Cache<BlockId, Block> createBlockCache(long capacityBytes) {
+        return CacheBuilder.newBuilder()
+                .maximumWeight(capacityBytes)
+                .<BlockId, Block>weigher((_, block) -> estimateHeapBytes(block))
                 .softValues()
                 .build();
+    }
+
+    private static int estimateHeapBytes(Block block) {
+        return BLOCK_OVERHEAD_BYTES + block.getSizeBytes();
+    }
+
+    /** Returns the heap size of the cached blocks. */
+    public long sumBlockBytes() {
+        return blocks.asMap().values().stream()
+                .mapToLong(BlockCache::estimateHeapBytes)
+                .sum();
+    }
+
+    /** Lets the blocks grow by {@code freeBytes}, or evicts that many if it is negative, within the configured capacity. */
+    public synchronized void resizeBlocks(long freeBytes) {
+        long capacityBytes = Math.clamp(
+                sumBlockBytes() + freeBytes, maxBlockCapacityBytes / MIN_CAPACITY_DIVISOR, maxBlockCapacityBytes);
+        if (capacityBytes != blockCapacityBytes) {
+            Cache<BlockId, Block> resized = createBlockCache(capacityBytes);
+            resized.putAll(blocks.asMap());
+            blocks = resized;
+            blockCapacityBytes = capacityBytes;
+        }
     }
 
     /** Returns the budget for the bytes that all containers' cache misses are fetching. */

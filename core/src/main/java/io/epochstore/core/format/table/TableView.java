@@ -6,17 +6,13 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.table.BlockLoader.CacheMode;
-import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,9 +26,6 @@ import java.util.stream.Stream;
  * newest version.
  */
 public final class TableView {
-    /** Bounds the concurrent GETs per run, and the blocks held, of one batched lookup. */
-    private static final int MAX_CONCURRENT_LOOKUPS = 128;
-
     private final BlockLoader loader;
     private final Scheduler scheduler;
     private final List<SortedRun> runs;
@@ -59,7 +52,9 @@ public final class TableView {
     }
 
     public Optional<Row> get(byte[] key) {
-        return finishLookup(startLookup(key, openCursors(_ -> {})));
+        List<Optional<Row>> results = new ArrayList<>(1);
+        forEach(List.of(key), results::add);
+        return results.getFirst();
     }
 
     /** Looks up {@code keys} in parallel, with one load for each block, and returns the results in the same order. */
@@ -68,31 +63,18 @@ public final class TableView {
                 .boxed()
                 .sorted(Comparator.comparing(keys::get, Row.KEY_ORDER))
                 .toList();
-        List<CompletableFuture<?>> loads = new ArrayList<>();
-        List<RunCursor> cursors = openCursors(loads::add);
-        List<List<CompletableFuture<Optional<Row>>>> lookups =
-                new ArrayList<>(Collections.nCopies(keys.size(), List.of()));
-        for (int index : sortedIndexes) {
-            while (loads.size() >= MAX_CONCURRENT_LOOKUPS) {
-                scheduler.awaitCompletion(CompletableFuture.anyOf(loads.toArray(CompletableFuture<?>[]::new)));
-                loads.removeIf(CompletableFuture::isDone);
-            }
-            lookups.set(index, startLookup(keys.get(index), cursors));
-        }
-        return lookups.stream().map(this::finishLookup).toList();
+        List<Optional<Row>> results = new ArrayList<>(Collections.nCopies(keys.size(), Optional.empty()));
+        Iterator<Integer> nextIndexes = sortedIndexes.iterator();
+        forEach(Lists.transform(sortedIndexes, keys::get), row -> results.set(nextIndexes.next(), row));
+        return results;
     }
 
-    /** Like {@link #getAll}, but passes each result to {@code action}, and retains only those of the running lookups. Ascending keys are fastest. */
+    /** Like {@link #getAll}, but passes each result to {@code action} instead of retaining it. Ascending keys are fastest. */
     public void forEach(List<byte[]> keys, Consumer<Optional<Row>> action) {
-        Queue<List<CompletableFuture<Optional<Row>>>> lookups = new ArrayDeque<>();
-        List<RunCursor> cursors = openCursors(_ -> {});
-        for (byte[] key : keys) {
-            if (lookups.size() == MAX_CONCURRENT_LOOKUPS) {
-                action.accept(finishLookup(lookups.remove()));
-            }
-            lookups.add(startLookup(key, cursors));
-        }
-        lookups.forEach(lookup -> action.accept(finishLookup(lookup)));
+        List<RunCursor> cursors = List.copyOf(Lists.transform(runs, run -> new RunCursor(loader, run)));
+        var pipeline = new LookupPipeline(scheduler, cursors, batch, action);
+        keys.forEach(pipeline::submitKey);
+        pipeline.finishLookups();
     }
 
     /** Returns the rows from {@code firstKey} to {@code end} as a lazy stream, which needs no closing. */
@@ -113,36 +95,5 @@ public final class TableView {
         runs.forEach(run -> sources.add(
                 new RunIterator(loader, scheduler, run, start, end, CacheMode.FILL, runs.size(), readAheadBlocks)));
         return Streams.stream(new MergingIterator(sources)).filter(row -> !row.isTombstone());
-    }
-
-    private List<RunCursor> openCursors(Consumer<CompletableFuture<?>> onLoadStarted) {
-        return List.copyOf(Lists.transform(runs, run -> new RunCursor(loader, run, onLoadStarted)));
-    }
-
-    /** Starts a probe of each run, newest first, and stops at the first probe that finds the key in memory. */
-    private List<CompletableFuture<Optional<Row>>> startLookup(byte[] key, List<RunCursor> cursors) {
-        Optional<Row> change = batch.findRow(key);
-        if (change.isPresent()) {
-            return List.of(CompletableFuture.completedFuture(change));
-        }
-        List<CompletableFuture<Optional<Row>>> probes = new ArrayList<>();
-        for (RunCursor cursor : cursors) {
-            CompletableFuture<Optional<Row>> probe = cursor.findRow(key);
-            probes.add(probe);
-            if (probe.isDone() && Futures.getCompleted(probe).isPresent()) {
-                return probes;
-            }
-        }
-        return probes;
-    }
-
-    private Optional<Row> finishLookup(List<CompletableFuture<Optional<Row>>> probes) {
-        for (CompletableFuture<Optional<Row>> probe : probes) {
-            Optional<Row> result = scheduler.await(probe);
-            if (result.isPresent()) {
-                return result.filter(row -> !row.isTombstone());
-            }
-        }
-        return Optional.empty();
     }
 }

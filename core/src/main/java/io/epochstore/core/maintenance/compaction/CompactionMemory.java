@@ -24,6 +24,12 @@ public final class CompactionMemory {
 
     private static final int MIN_APPEND_HEADROOM_DIVISOR = 16;
 
+    /** With the default sizes, a scan holds up to 65,536 summaries, or 8 MB of heap. */
+    private static final int BUDGET_BYTES_PER_SUMMARY = 3072;
+
+    private static final int MAX_LARGE_SCANS = 2;
+
+    private final MemoryBudget scanPermits = MemoryBudget.createStandalone(MAX_LARGE_SCANS);
     private final long appendBytes;
     private final long compactionBytes;
     private final MemoryBudget appendBudget;
@@ -46,6 +52,16 @@ public final class CompactionMemory {
 
     MemoryBudget getCompactionBudget() {
         return compactionBudget;
+    }
+
+    /** Returns how many segments one scan of the packs may summarize. */
+    int getMaxScanSegments() {
+        return Math.clamp(compactionBytes / BUDGET_BYTES_PER_SUMMARY, 2, Integer.MAX_VALUE);
+    }
+
+    /** Returns the budget from which a scan of many segments takes one unit. */
+    MemoryBudget getScanPermits() {
+        return scanPermits;
     }
 
     /** Changes the node's total of {@link PackedSegment#getOverdueBytes}. */

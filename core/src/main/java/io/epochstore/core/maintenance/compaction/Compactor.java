@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -33,6 +34,9 @@ import java.util.stream.Collectors;
  * <p>Each round derives its work from a scan of the packs, so a takeover loses only the batches that are not yet published.
  */
 public final class Compactor {
+    /** A periodic round retains at most this fraction of a full scan's summaries. The next round continues after them. */
+    private static final int ROUND_SEGMENTS_DIVISOR = 8;
+
     private final MaintenanceContext context;
     private final ByteBufAllocator allocator;
     private final CompactionMemory memory;
@@ -44,6 +48,7 @@ public final class Compactor {
     // Confined to the loop's task.
     private boolean isFirstRound = true;
     private Set<Long> skippedSegmentIds = Set.of();
+    private OptionalLong nextSegmentId = OptionalLong.empty();
 
     @GuardedBy("this")
     private long reportedOverdueBytes;
@@ -96,46 +101,86 @@ public final class Compactor {
     /** Measures the backlog that {@link #getBacklog} reports. Blocks. */
     public void updateBacklog() {
         try {
-            scanPacks(Mode.DUE);
+            scanPacks(Mode.DUE, OptionalLong.empty());
         } catch (ObjectStoreException | CorruptObjectException _) {
             // The scan of the next round reports the failure.
         }
     }
 
     private void compactAllSegments() {
-        List<PackedSegment> segments = scanPacks(Mode.ALL);
+        OptionalLong firstId = OptionalLong.of(0);
+        while (firstId.isPresent()) {
+            firstId = compactSegmentsFrom(firstId.getAsLong());
+        }
+    }
+
+    /** Compacts as many segments from {@code firstId} on as one summary holds, and returns the id at which to continue. */
+    private OptionalLong compactSegmentsFrom(long firstId) {
+        PackSummary summary = scanPacks(Mode.ALL, OptionalLong.of(firstId));
         // Fixed end offsets keep concurrent appends from prolonging the loop.
-        Map<Long, Long> endOffsets =
-                segments.stream().collect(Collectors.toMap(PackedSegment::getSegmentId, PackedSegment::getEndOffset));
+        Map<Long, Long> endOffsets = summary.segments().stream()
+                .filter(segment -> segment.getSegmentId() >= firstId)
+                .collect(Collectors.toMap(PackedSegment::getSegmentId, PackedSegment::getEndOffset));
+        long lastCoveredId = summary.findLastCoveredId(firstId);
+        List<PackedSegment> segments = selectUnfinished(summary, endOffsets);
         boolean hasLogExtents;
         do {
+            reportBacklog(summary);
             hasLogExtents = runRound(segments, Mode.ALL).hasLogExtents();
             endOffsets.keySet().removeAll(skippedSegmentIds);
-            segments = scanPacks(Mode.ALL).stream()
-                    .filter(segment -> segment.getStartOffset() < endOffsets.getOrDefault(segment.getSegmentId(), 0L))
-                    .toList();
+            summary = scanPacks(Mode.ALL, OptionalLong.of(firstId));
+            lastCoveredId = Math.min(lastCoveredId, summary.findLastCoveredId(firstId));
+            segments = selectUnfinished(summary, endOffsets);
         } while (hasLogExtents || !segments.isEmpty());
+        return lastCoveredId == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(lastCoveredId + 1);
+    }
+
+    private static List<PackedSegment> selectUnfinished(PackSummary summary, Map<Long, Long> endOffsets) {
+        return summary.segments().stream()
+                .filter(segment -> segment.getStartOffset() < endOffsets.getOrDefault(segment.getSegmentId(), 0L))
+                .toList();
     }
 
     private Duration compactDueSegments() {
         Clock clock = context.environment().clock();
         long startNanos = clock.nanoTime();
-        List<PackedSegment> segments = new ArrayList<>(scanPacks(Mode.DUE));
-        segments.removeIf(segment -> !segment.needsCompaction());
+        runRound(selectDueSegments(), Mode.DUE);
+        return Comparators.max(Duration.ZERO, settings.interval().minusNanos(clock.nanoTime() - startNanos));
+    }
+
+    /** Returns the segments of the next periodic round, and moves {@link #nextSegmentId} past them if others remain. */
+    private List<PackedSegment> selectDueSegments() {
+        PackSummary summary = scanPacks(Mode.DUE, nextSegmentId);
+        reportBacklog(summary);
+        int maxSegments = Math.ceilDiv(memory.getMaxScanSegments(), ROUND_SEGMENTS_DIVISOR);
+        List<PackedSegment> segments = summary.segments().stream()
+                .filter(PackedSegment::needsCompaction)
+                .limit(maxSegments)
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (segments.size() == maxSegments) {
+            nextSegmentId = OptionalLong.of(segments.getLast().getSegmentId() + 1);
+        } else if (summary.isComplete()) {
+            nextSegmentId = OptionalLong.of(0);
+        } else {
+            nextSegmentId = OptionalLong.of(summary.segments().getLast().getSegmentId() + 1);
+        }
         if (!segments.isEmpty()) {
             // A round that outlasts its epoch must not leave out the same segments every time.
             PackedSegment oldest = Collections.max(segments, Comparator.comparingLong(PackedSegment::getAgeMillis));
             Collections.rotate(segments, -segments.indexOf(oldest));
         }
-        runRound(segments, Mode.DUE);
-        return Comparators.max(Duration.ZERO, settings.interval().minusNanos(clock.nanoTime() - startNanos));
+        return segments;
+    }
+
+    /** Only bytes that wait for time or memory slow the writers. One damaged object must not stop a whole node. */
+    private void reportBacklog(PackSummary summary) {
+        // The first round does not know the skipped segments yet, and its epoch may end before the next checkpoint.
+        reportOverdueBytes(isFirstRound ? 0 : summary.estimateOverdueBytes(skippedSegmentIds));
     }
 
     /** Blocks until the round is durable. A failure is thrown last, so that it does not stop unaffected segments. */
     @CanIgnoreReturnValue
     private CompactionRound runRound(List<PackedSegment> segments, Mode mode) {
-        // The first round does not know the skipped segments yet, and its epoch may end before the next checkpoint.
-        reportOverdueBytes(isFirstRound ? 0 : sumOverdueBytes(segments, skippedSegmentIds));
         boolean isDeferred = !isFirstRound && mode == Mode.DUE && CompactionRound.isSmall(segments, settings);
         isFirstRound = false;
         Urgency urgency = isDeferred ? Urgency.NEXT_CHECKPOINT : Urgency.IMMEDIATE;
@@ -162,36 +207,32 @@ public final class Compactor {
 
     private void measureBacklog(Set<Long> skippedIds) {
         try {
-            reportOverdueBytes(sumOverdueBytes(scanPacks(Mode.DUE), skippedIds));
+            reportOverdueBytes(scanPacks(Mode.DUE, OptionalLong.empty()).estimateOverdueBytes(skippedIds));
         } catch (ObjectStoreException | CorruptObjectException _) {
             // The running round must end before the next one, whose scan then reports the failure.
         }
     }
 
     @CanIgnoreReturnValue
-    private List<PackedSegment> scanPacks(Mode mode) {
+    private PackSummary scanPacks(Mode mode, OptionalLong firstSegmentId) {
         BiPredicate<PackKey, PackRow.LiveExtent> isExcluded = (pack, extent) -> mode == Mode.DUE
                 && context.damage()
                         .overlapsDamage(pack, extent.segmentId(), extent.startOffset(), extent.getEndOffset());
-        try {
+        try (var permit = new ScanPermit(memory, context.getScheduler())) {
             PackSummary summary = context.host()
                     .readDurable(version -> PackSummary.summarizePacks(
-                            version.metadata().scanPacks(), isExcluded, settings, context.getTimeMillis()));
+                            version.metadata().scanPacks(),
+                            isExcluded,
+                            firstSegmentId,
+                            permit,
+                            settings,
+                            context.getTimeMillis()));
             backlog = summary.backlog();
-            return summary.segments();
+            return summary;
         } catch (ObjectStoreException | CorruptObjectException failure) {
             reportOverdueBytes(0);
             throw failure;
         }
-    }
-
-    /** Only bytes that wait for time or memory slow the writers. One damaged object must not stop a whole node. */
-    private static long sumOverdueBytes(List<PackedSegment> segments, Set<Long> skippedIds) {
-        long overdueBytes = 0;
-        for (PackedSegment segment : segments) {
-            overdueBytes += skippedIds.contains(segment.getSegmentId()) ? 0 : segment.getOverdueBytes();
-        }
-        return overdueBytes;
     }
 
     private void reportOverdueBytes(long overdueBytes) {

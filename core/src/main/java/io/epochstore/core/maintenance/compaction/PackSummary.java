@@ -1,40 +1,60 @@
 package io.epochstore.core.maintenance.compaction;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.metadata.PackRow;
+import io.epochstore.core.state.segment.KeyPage;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
  * The result of one scan of the packs. Packs have a maximum age, so the scan's cost does not depend on the history.
  *
- * @param segments the segments that have packed extents, in order of id
+ * @param segments the segments that have packed extents, in cyclic order of id from the scan's first segment
+ * @param isComplete false if they exceed the scan's memory, so that {@code segments} has only the first ones
  */
-record PackSummary(CompactionBacklog backlog, List<PackedSegment> segments) {
+record PackSummary(CompactionBacklog backlog, List<PackedSegment> segments, boolean isComplete) {
     private static final double SPARSE_LIVE_FRACTION = 0.25;
 
     /**
      * An extent that {@code isExcluded} belongs to no segment's summary. Its age would otherwise keep its segment due in every
      * round.
+     *
+     * @param firstSegmentId if empty, the first segment of the oldest pack
      */
     static PackSummary summarizePacks(
             Stream<PackRow> packs,
             BiPredicate<PackKey, PackRow.LiveExtent> isExcluded,
+            OptionalLong firstSegmentId,
+            ScanPermit permit,
             CompactionSettings settings,
             long timeMillis) {
-        Map<Long, PackedSegment> segmentsById = new HashMap<>();
+        PeekingIterator<PackRow> iterator = Iterators.peekingIterator(packs.iterator());
+        long firstId = firstSegmentId.orElseGet(() -> iterator.hasNext()
+                ? requireNonNull(iterator.peek()).liveExtents().stream()
+                        .mapToLong(PackRow.LiveExtent::segmentId)
+                        .findFirst()
+                        .orElse(0)
+                : 0);
+        // The key of a segment is its cyclic distance from the first one. Ids are not negative.
+        var page = new KeyPage<Long, PackedSegment>(
+                permit.getMaxSegments(),
+                distance -> new PackedSegment((firstId + distance) & Long.MAX_VALUE, settings),
+                permit::reserveSegments);
         List<List<PackedSegment>> sparsePacks = new ArrayList<>();
         long packCount = 0;
         long packedBytes = 0;
         long unreferencedBytes = 0;
         long oldestCreateTimeMillis = Long.MAX_VALUE;
-        for (Iterator<PackRow> iterator = packs.iterator(); iterator.hasNext(); packCount++) {
+        for (; iterator.hasNext(); packCount++) {
             PackRow pack = iterator.next();
             long liveBytes = pack.getLiveBytes();
             packedBytes += liveBytes;
@@ -44,10 +64,12 @@ record PackSummary(CompactionBacklog backlog, List<PackedSegment> segments) {
             long ageMillis = Math.abs(timeMillis - pack.createTimeMillis());
             List<PackedSegment> members = new ArrayList<>(pack.liveExtents().size());
             for (PackRow.LiveExtent extent : pack.liveExtents()) {
-                if (!isExcluded.test(pack.key(), extent)) {
-                    members.add(
-                            segmentsById.computeIfAbsent(extent.segmentId(), id -> new PackedSegment(id, settings)));
-                    members.getLast().addExtent(extent, ageMillis);
+                PackedSegment segment = isExcluded.test(pack.key(), extent)
+                        ? null
+                        : page.visitKey((extent.segmentId() - firstId) & Long.MAX_VALUE);
+                if (segment != null) {
+                    segment.addExtent(extent, ageMillis);
+                    members.add(segment);
                 }
             }
             if (ageMillis >= settings.minSparsePackAge().toMillis()
@@ -63,9 +85,34 @@ record PackSummary(CompactionBacklog backlog, List<PackedSegment> segments) {
                 members.forEach(PackedSegment::requireEviction);
             }
         }
-        List<PackedSegment> segments = new ArrayList<>(segmentsById.values());
-        segments.sort(Comparator.comparingLong(PackedSegment::getSegmentId));
+        List<PackedSegment> segments = page.getValues().entrySet().stream()
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .toList();
         return new PackSummary(
-                new CompactionBacklog(packCount, packedBytes, unreferencedBytes, oldestCreateTimeMillis), segments);
+                new CompactionBacklog(packCount, packedBytes, unreferencedBytes, oldestCreateTimeMillis),
+                segments,
+                /* isComplete= */ !page.advance());
+    }
+
+    /** Returns the id up to which a summary that starts at {@code firstId} has every segment. */
+    long findLastCoveredId(long firstId) {
+        return isComplete || segments.getLast().getSegmentId() < firstId
+                ? Long.MAX_VALUE
+                : segments.getLast().getSegmentId();
+    }
+
+    /**
+     * Returns the overdue bytes of all segments but {@code skippedIds}. If the summary is incomplete, the other segments are
+     * assumed to have the same proportion.
+     */
+    long estimateOverdueBytes(Set<Long> skippedIds) {
+        long overdueBytes = 0;
+        long summarizedBytes = 0;
+        for (PackedSegment segment : segments) {
+            overdueBytes += skippedIds.contains(segment.getSegmentId()) ? 0 : segment.getOverdueBytes();
+            summarizedBytes += segment.getPackedBytes();
+        }
+        return isComplete ? overdueBytes : (long) ((double) overdueBytes / summarizedBytes * backlog.packedBytes());
     }
 }

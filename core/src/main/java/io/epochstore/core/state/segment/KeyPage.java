@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Holds a value for each of the lowest keys that a scan visits, in any order. Repeating the scan after each
  * {@link #advance} covers all keys in bounded memory. Not thread-safe.
  */
-final class KeyPage<K extends Comparable<K>, V> {
+public final class KeyPage<K extends Comparable<K>, V> {
     private final int maxSize;
     private final Function<K, V> createValue;
     private final IntConsumer onGrowth;
@@ -21,15 +21,14 @@ final class KeyPage<K extends Comparable<K>, V> {
     private @Nullable K endKey;
 
     /** {@code onGrowth} receives the size of the page after each added key. */
-    KeyPage(int maxSize, Function<K, V> createValue, IntConsumer onGrowth) {
+    public KeyPage(int maxSize, Function<K, V> createValue, IntConsumer onGrowth) {
         this.createValue = createValue;
         this.onGrowth = onGrowth;
         this.maxSize = maxSize;
     }
 
     /** Returns the value of {@code key}, or null if another page covers it. */
-    @Nullable
-    V visitKey(K key) {
+    public @Nullable V visitKey(K key) {
         if ((firstKey != null && key.compareTo(firstKey) < 0) || (endKey != null && key.compareTo(endKey) >= 0)) {
             return null;
         }
@@ -48,12 +47,12 @@ final class KeyPage<K extends Comparable<K>, V> {
         return values.get(key);
     }
 
-    Map<K, V> getValues() {
+    public Map<K, V> getValues() {
         return values;
     }
 
     /** Empties the page and moves it to the following keys. Returns false if the scan visited none of those. */
-    boolean advance() {
+    public boolean advance() {
         values.clear();
         firstKey = endKey;
         endKey = null;

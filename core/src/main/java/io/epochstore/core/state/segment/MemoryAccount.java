@@ -79,6 +79,12 @@ public final class MemoryAccount {
         }
     }
 
+    /** Releases what a commit frees. The commit ends a stall even if that is nothing. */
+    public void releaseAtCommit(long bytes) {
+        awaitingRelease = false;
+        release(bytes);
+    }
+
     private synchronized boolean tryExceedLimit(long bytes, long overdraftBytes) {
         long nowNanos = clock.nanoTime();
         if (lastShortageNanos.isEmpty() || nowNanos - lastShortageNanos.getAsLong() > MAX_RESEND_NANOS) {

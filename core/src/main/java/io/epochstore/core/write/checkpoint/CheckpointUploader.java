@@ -4,21 +4,28 @@ import com.google.common.collect.Lists;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.chunk.ChunkUploads;
 import io.epochstore.core.format.chunk.ChunkUploads.UploadedChunk;
-import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.metadata.EncodedExtents;
 import io.epochstore.core.format.metadata.ExtentRow;
-import io.epochstore.core.format.metadata.PackRow;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.write.checkpoint.CheckpointPlanner.PlannedChunk;
+import io.epochstore.core.write.checkpoint.UploadedCheckpoint.DataChunk;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 
 /** Writes the payloads of consecutive log chunks as packs and direct segment chunks. Thread-safe. */
 final class CheckpointUploader {
+    /** The heap that planning and uploading take for each segment. */
+    private static final int SEGMENT_HEAP_BYTES = 512;
+
+    /** A checkpoint below this fraction of the heap budget reserves nothing, so it never waits for another container. */
+    private static final int UNRESERVED_DIVISOR = 32;
+
     private final EpochContext context;
     private final VersionSet versions;
     private final MemoryBudget recoveryBudget;
+    private final MemoryBudget heapBudget;
     private final CheckpointPlanner planner;
 
     /** Limits this epoch's inherited chunks, so that its failing uploads leave memory for those of other containers. */
@@ -26,7 +33,12 @@ final class CheckpointUploader {
 
     /** Creates an uploader that charges its own buffers to {@code recoveryBudget}, which appends cannot exhaust. */
     CheckpointUploader(
-            EpochContext context, VersionSet versions, MemoryBudget recoveryBudget, DirectChunkPolicy directChunks) {
+            EpochContext context,
+            VersionSet versions,
+            MemoryBudget recoveryBudget,
+            MemoryBudget heapBudget,
+            DirectChunkPolicy directChunks) {
+        this.heapBudget = heapBudget;
         this.context = context;
         this.versions = versions;
         this.recoveryBudget = recoveryBudget;
@@ -34,43 +46,59 @@ final class CheckpointUploader {
         this.planner = new CheckpointPlanner(context, versions, directChunks, new HashSet<>());
     }
 
-    /** Records intents, uploads the chunks and returns their rows. Blocks. */
-    UploadedCheckpoint uploadCheckpoint(List<LiveChunk> log) {
+    /** Returns how many segments one checkpoint may cover, unless it is a single log chunk. */
+    long getMaxSegmentCount() {
+        return heapBudget.getCapacityBytes() / SEGMENT_HEAP_BYTES;
+    }
+
+    /** Records intents, uploads the chunks and returns their rows. {@code log} has {@code segmentCount} segments. Blocks. */
+    UploadedCheckpoint uploadCheckpoint(List<LiveChunk> log, int segmentCount) {
         try (var contents = new LogContents(context, recoveryBudget, inheritedShare)) {
             contents.loadChunks(log);
-            List<PlannedChunk> plan = planner.planChunks(Lists.transform(log, LiveChunk::getHeader), contents);
-            versions.commitIntents(Lists.transform(plan, PlannedChunk::key));
-            var uploads = new ChunkUploads(
-                    context.store(), context.getScheduler(), context.allocator(), versions::acquireReplacementIntents);
-            for (PlannedChunk chunk : plan) {
-                uploads.startUpload(chunk.key(), contents.encodeRuns(chunk.runs()));
+            if (segmentCount <= getMaxSegmentCount() / UNRESERVED_DIVISOR) {
+                return uploadContents(log, contents);
             }
-            var checkpoint = new UploadedCheckpoint(log, new ArrayList<>(), new ArrayList<>(), uploads.awaitChunks());
-            for (int index = 0; index < plan.size(); index++) {
-                addRows(
-                        checkpoint,
-                        checkpoint.chunks().get(index),
-                        plan.get(index).runs());
+            long heapBytes = (long) segmentCount * SEGMENT_HEAP_BYTES;
+            heapBudget.acquireBlocking(heapBytes, context.getScheduler());
+            try {
+                return uploadContents(log, contents);
+            } finally {
+                heapBudget.release(heapBytes);
             }
-            log.forEach(chunk -> checkpoint.extents().addAll(contents.getDamagedExtents(chunk.getHeader())));
-            return checkpoint;
         }
     }
 
-    private void addRows(UploadedCheckpoint checkpoint, UploadedChunk chunk, List<SegmentRun> runs) {
+    private UploadedCheckpoint uploadContents(List<LiveChunk> log, LogContents contents) {
+        List<PlannedChunk> plan = planner.planChunks(Lists.transform(log, LiveChunk::getHeader), contents);
+        versions.commitIntents(Lists.transform(plan, PlannedChunk::key));
+        var uploads = new ChunkUploads(
+                context.store(), context.getScheduler(), context.allocator(), versions::acquireReplacementIntents);
+        for (PlannedChunk chunk : plan) {
+            uploads.startUpload(chunk.key(), contents.encodeRuns(chunk.runs()));
+        }
+        List<UploadedChunk> uploaded = uploads.awaitChunks();
+        var checkpoint = new UploadedCheckpoint(log, new ArrayList<>(), new ArrayList<>());
+        for (int index = 0; index < plan.size(); index++) {
+            checkpoint
+                    .chunks()
+                    .add(describeChunk(uploaded.get(index), plan.get(index).runs()));
+        }
+        log.forEach(chunk -> checkpoint.damagedExtents().addAll(contents.getDamagedExtents(chunk.getHeader())));
+        return checkpoint;
+    }
+
+    private DataChunk describeChunk(UploadedChunk chunk, List<SegmentRun> runs) {
         List<ExtentRow> extents = new ArrayList<>(runs.size());
         for (int index = 0; index < runs.size(); index++) {
             extents.add(ExtentRow.of(chunk.extents().get(index), runs.get(index).createTimeIndex()));
         }
-        checkpoint.extents().addAll(extents);
-        if (chunk.key() instanceof PackKey key) {
-            // Unlike a commit time, this does not stay ahead after an error of the store's clock.
-            long timeMillis =
-                    context.store().getTimeMillis(context.environment().clock());
-            checkpoint
-                    .packs()
-                    .add(new PackRow(
-                            key, chunk.sizeBytes(), timeMillis, Lists.transform(extents, PackRow.LiveExtent::of)));
-        }
+        // Unlike a commit time, this does not stay ahead after an error of the store's clock.
+        long timeMillis = context.store().getTimeMillis(context.environment().clock());
+        return new DataChunk(
+                chunk.key(),
+                chunk.sizeBytes(),
+                timeMillis,
+                new EncodedExtents(context.store().containerId(), extents),
+                chunk.abandonedKeys());
     }
 }

@@ -59,6 +59,8 @@ public final class Checkpointer implements AutoCloseable {
 
     private record Waiter(long chunkCount, CompletableFuture<Void> published) {}
 
+    private record Prefix(List<LiveChunk> chunks, int segmentCount) {}
+
     public Checkpointer(
             EpochContext context,
             CheckpointSettings settings,
@@ -71,7 +73,8 @@ public final class Checkpointer implements AutoCloseable {
         this.settings = settings;
         this.state = state;
         this.publisher = publisher;
-        this.uploader = new CheckpointUploader(context, versions, recoveryBudget, directChunks);
+        this.uploader =
+                new CheckpointUploader(context, versions, recoveryBudget, publisher.getTableBudget(), directChunks);
         this.timer = new OneShotTimer(context.executor(), this::requestCheckpoint);
     }
 
@@ -167,12 +170,16 @@ public final class Checkpointer implements AutoCloseable {
         }
         while (unpublishedCount < settings.maxConcurrency() && isDue()) {
             timer.cancel();
-            List<LiveChunk> log = takePrefix();
+            Prefix prefix = takePrefix();
+            List<LiveChunk> log = prefix.chunks();
             if (++unpublishedCount == 1) {
                 recordProgress();
             }
             uploads.addLast(context.getScheduler()
-                    .fork("checkpoint", () -> RequestClass.CHECKPOINT.call(() -> uploader.uploadCheckpoint(log))));
+                    .fork(
+                            "checkpoint",
+                            () -> RequestClass.CHECKPOINT.call(
+                                    () -> uploader.uploadCheckpoint(log, prefix.segmentCount()))));
             context.executeAfter(uploads.getLast(), _ -> {
                 state.releaseContents(log);
                 recordProgress();
@@ -197,7 +204,7 @@ public final class Checkpointer implements AutoCloseable {
                 || requestedCount > addedCount - unstarted.size();
     }
 
-    private List<LiveChunk> takePrefix() {
+    private Prefix takePrefix() {
         List<LiveChunk> prefix = new ArrayList<>();
         boolean inherited = unstarted.getFirst().getHeader().key().epoch() < context.epoch();
         ToLongFunction<LiveChunk> getWeight = inherited
@@ -205,14 +212,20 @@ public final class Checkpointer implements AutoCloseable {
                 : chunk -> chunk.getHeader().sizeBytes();
         int maxBytes = inherited ? Math.min(settings.logBytes(), MAX_INHERITED_BYTES) : settings.logBytes();
         long weightBytes = 0;
-        do {
+        SegmentIdSet segments = SegmentIdSet.EMPTY;
+        while (!unstarted.isEmpty()) {
+            weightBytes += getWeight.applyAsLong(unstarted.getFirst());
+            SegmentIdSet extended = segments.withSegmentsOf(unstarted.getFirst().getHeader());
+            if (!prefix.isEmpty() && (weightBytes > maxBytes || extended.getSize() > uploader.getMaxSegmentCount())) {
+                break;
+            }
             prefix.add(unstarted.removeFirst());
-            weightBytes += getWeight.applyAsLong(prefix.getLast());
-        } while (!unstarted.isEmpty() && weightBytes + getWeight.applyAsLong(unstarted.getFirst()) <= maxBytes);
+            segments = extended;
+        }
         unstartedBytes -= LiveChunk.sumSizeBytes(prefix);
         bufferedBytes.accumulateAndGet(
                 unstarted.stream().mapToLong(LiveChunk::getChargedBytes).sum(), Math::min);
-        return prefix;
+        return new Prefix(prefix, segments.getSize());
     }
 
     private void publishUploaded() {

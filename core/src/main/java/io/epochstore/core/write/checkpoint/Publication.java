@@ -2,13 +2,13 @@ package io.epochstore.core.write.checkpoint;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstore.core.format.chunk.ChunkUploads.UploadedChunk;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.format.metadata.PackRow;
 import io.epochstore.core.state.segment.ChangedRows;
 import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.state.segment.Snapshot;
@@ -31,12 +31,8 @@ final class Publication implements Transaction {
         List<LiveChunk> log = new ArrayList<>();
         for (UploadedCheckpoint checkpoint : checkpoints) {
             log.addAll(checkpoint.log());
-            checkpoint.extents().forEach(extent -> tables.prepareBatch().putExtent(extent));
-            checkpoint.packs().forEach(pack -> tables.prepareBatch().putPack(pack));
-            for (UploadedChunk chunk : checkpoint.chunks()) {
-                publishIntent(chunk.key());
-                chunk.abandonedKeys().forEach(this::abandonIntent);
-            }
+            checkpoint.chunks().forEach(this::addDataChunk);
+            checkpoint.damagedExtents().forEach(extent -> tables.prepareBatch().putExtent(extent));
         }
         LogKey first = log.getFirst().getHeader().key();
         checkState(
@@ -50,11 +46,23 @@ final class Publication implements Transaction {
         edits.add(new JournalEdit.AdvanceLog(last.epoch(), last.offset() + 1, LiveChunk.sumSizeBytes(log)));
         // The same record drops the marks of the chunks that damaged extents keep, so no version ever contains them.
         checkpoints.stream()
-                .flatMap(checkpoint -> checkpoint.extents().stream())
-                .filter(ExtentRow::isInLog)
+                .flatMap(checkpoint -> checkpoint.damagedExtents().stream())
                 .flatMap(extent -> base.journal().listLogCopies((LogKey) extent.chunk()).stream())
                 .distinct()
                 .forEach(key -> removeGarbage(key, 1));
+    }
+
+    private void addDataChunk(UploadedCheckpoint.DataChunk chunk) {
+        List<PackRow.LiveExtent> liveExtents = new ArrayList<>();
+        chunk.extents().forEachExtent(extent -> {
+            tables.prepareBatch().putExtent(extent);
+            liveExtents.add(PackRow.LiveExtent.of(extent));
+        });
+        if (chunk.key() instanceof PackKey key) {
+            tables.prepareBatch().putPack(new PackRow(key, chunk.sizeBytes(), chunk.createTimeMillis(), liveExtents));
+        }
+        publishIntent(chunk.key());
+        chunk.abandonedKeys().forEach(this::abandonIntent);
     }
 
     private LogKey getLogStart() {

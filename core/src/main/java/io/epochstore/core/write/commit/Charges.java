@@ -3,6 +3,7 @@ package io.epochstore.core.write.commit;
 import com.google.common.base.Utf8;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.Limits;
+import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation;
 
 /**
@@ -19,7 +20,7 @@ public final class Charges {
     private static final int OPERATION_BYTES = 768;
 
     /** The part of that charge that an append returns at its commit, after which only its encoded header remains. */
-    static final int UNCOMMITTED_APPEND_BYTES = 384;
+    private static final int UNCOMMITTED_APPEND_BYTES = 384;
 
     /** For each byte of a name or an attribute value, which a log chunk's header holds both encoded and decoded. */
     private static final int NAME_MULTIPLIER = 16;
@@ -54,6 +55,11 @@ public final class Charges {
 
     public static long computeForAttributes(long itemCount, long valueBytes) {
         return itemCount * ATTRIBUTE_ITEM_BYTES + NAME_MULTIPLIER * valueBytes;
+    }
+
+    /** Returns what the commit of {@code header} frees. One append for each segment keeps its charge, for the extent row. */
+    static long computeReleasedAtCommit(LogHeader header) {
+        return (long) Math.max(0, header.getAppendCount() - header.segments().size()) * UNCOMMITTED_APPEND_BYTES;
     }
 
     /** Like {@link #computeForOperation}, for an append of {@code length} bytes. */

@@ -268,13 +268,13 @@ public final class GroupCommit implements EpochLog.Source {
         Group group = inFlight.removeFirst();
         long latencyNanos = context.environment().clock().nanoTime() - group.writeNanos;
         schedule.recordLatency(latencyNanos);
-        long requestBytes = (long) content.header().getAppendCount() * Charges.UNCOMMITTED_APPEND_BYTES;
+        long requestBytes = Charges.computeReleasedAtCommit(content.header());
         var chunk = new LiveChunk(content, group.chargedBytes - requestBytes, commitClock.recordCommit());
         committedOffset = writer.getCommittedOffset();
         commitPending = hasOpenChunk() || !inFlight.isEmpty();
         state.appendChunk(chunk);
         confirmer.recordCommittedSlot(content.header().key().offset());
-        account.release(requestBytes);
+        account.releaseAtCommit(requestBytes);
         group.requests.forEach(PendingRequest::onDurable);
         listener.onCommitted(chunk, latencyNanos);
         if (drained != null && inFlight.isEmpty()) {

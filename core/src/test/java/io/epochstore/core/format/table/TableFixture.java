@@ -1,5 +1,6 @@
 package io.epochstore.core.format.table;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
@@ -54,8 +55,11 @@ public final class TableFixture {
     }
 
     /** Replaces the cache with an empty one, as a takeover does. */
-    public void resetCache(long capacityBytes) {
-        tables = new TableStore(containerStore, environment.scheduler(), new BlockCache(capacityBytes), settings);
+    @CanIgnoreReturnValue
+    public BlockCache resetCache(long capacityBytes) {
+        var cache = new BlockCache(capacityBytes);
+        tables = new TableStore(containerStore, environment.scheduler(), cache, settings);
+        return cache;
     }
 
     public TableKey allocateKey() {
