@@ -27,8 +27,13 @@ public final class ConsumableBuffer extends ChecksummedBuffer {
     private int uploadCount;
 
     /** {@code onReleased} receives the size of each released part, on an I/O thread. */
-    public ConsumableBuffer(ByteBufAllocator allocator, List<ByteBuf> components, int crc32c, IntConsumer onReleased) {
-        super(allocator, Lists.transform(components, Unpooled::unreleasableBuffer), crc32c);
+    public ConsumableBuffer(
+            ByteBufAllocator allocator,
+            List<ByteBuf> components,
+            int crc32c,
+            StorageClass storageClass,
+            IntConsumer onReleased) {
+        super(allocator, Lists.transform(components, Unpooled::unreleasableBuffer), crc32c, storageClass);
         this.heldComponents = new ArrayDeque<>(components);
         this.onReleased = onReleased;
     }

@@ -14,6 +14,14 @@ public record ListPage(List<Entry> objects, @Nullable String nextCursor) {
         objects = List.copyOf(objects);
     }
 
-    /** One listed object. */
-    public record Entry(String key, long sizeBytes) {}
+    /**
+     * One listed object.
+     *
+     * @param storageClass as the store names it, which need not be a {@link StorageClass}
+     */
+    public record Entry(String key, long sizeBytes, String storageClass) {
+        public Entry(String key, long sizeBytes) {
+            this(key, sizeBytes, StorageClass.STANDARD.name());
+        }
+    }
 }

@@ -14,7 +14,7 @@ class ConsumableBufferTest {
     private final List<ByteBuf> components = List.of(Unpooled.copyInt(1), Unpooled.copyInt(2));
     private final List<Integer> releasedSizes = new ArrayList<>();
     private final ConsumableBuffer content =
-            new ConsumableBuffer(ByteBufAllocator.DEFAULT, components, 0, releasedSizes::add);
+            new ConsumableBuffer(ByteBufAllocator.DEFAULT, components, 0, StorageClass.STANDARD, releasedSizes::add);
 
     @Test
     void onlyWhollySentComponentsAreReleased() {

@@ -2,6 +2,7 @@ package io.epochstore.core.container;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.core.format.chunk.SegmentChunkSettings;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.core.maintenance.compaction.CompactionSettings;
@@ -14,7 +15,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every threshold of a node's containers. None affects the stored format, so owners may differ.
+ * Every threshold of a node's containers. An owner reads what any other has written, so owners may differ.
  *
  * @param journalRecordsPerEpoch the journal length at which an owner hands the container to itself
  */
@@ -25,6 +26,7 @@ public record ContainerConfig(
         TableSettings table,
         ReadSettings read,
         CompactionSettings compaction,
+        SegmentChunkSettings segmentChunks,
         GcSettings gc,
         int journalRecordsPerEpoch,
         SchedulerSettings store) {
@@ -38,6 +40,7 @@ public record ContainerConfig(
             TableSettings.DEFAULT,
             ReadSettings.DEFAULT,
             CompactionSettings.DEFAULT,
+            SegmentChunkSettings.DEFAULT,
             GcSettings.DEFAULT,
             MAX_JOURNAL_RECORDS_PER_EPOCH,
             SchedulerSettings.DEFAULT);
@@ -54,42 +57,128 @@ public record ContainerConfig(
 
     public ContainerConfig withMemory(MemorySettings newMemory) {
         return new ContainerConfig(
-                newMemory, commit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch, store);
+                newMemory,
+                commit,
+                checkpoint,
+                table,
+                read,
+                compaction,
+                segmentChunks,
+                gc,
+                journalRecordsPerEpoch,
+                store);
     }
 
     public ContainerConfig withCommit(CommitSettings newCommit) {
         return new ContainerConfig(
-                memory, newCommit, checkpoint, table, read, compaction, gc, journalRecordsPerEpoch, store);
+                memory,
+                newCommit,
+                checkpoint,
+                table,
+                read,
+                compaction,
+                segmentChunks,
+                gc,
+                journalRecordsPerEpoch,
+                store);
     }
 
     public ContainerConfig withCheckpoint(CheckpointSettings newCheckpoint) {
         return new ContainerConfig(
-                memory, commit, newCheckpoint, table, read, compaction, gc, journalRecordsPerEpoch, store);
+                memory,
+                commit,
+                newCheckpoint,
+                table,
+                read,
+                compaction,
+                segmentChunks,
+                gc,
+                journalRecordsPerEpoch,
+                store);
     }
 
     public ContainerConfig withTable(TableSettings newTable) {
         return new ContainerConfig(
-                memory, commit, checkpoint, newTable, read, compaction, gc, journalRecordsPerEpoch, store);
+                memory,
+                commit,
+                checkpoint,
+                newTable,
+                read,
+                compaction,
+                segmentChunks,
+                gc,
+                journalRecordsPerEpoch,
+                store);
     }
 
     public ContainerConfig withRead(ReadSettings newRead) {
         return new ContainerConfig(
-                memory, commit, checkpoint, table, newRead, compaction, gc, journalRecordsPerEpoch, store);
+                memory,
+                commit,
+                checkpoint,
+                table,
+                newRead,
+                compaction,
+                segmentChunks,
+                gc,
+                journalRecordsPerEpoch,
+                store);
     }
 
     public ContainerConfig withCompaction(CompactionSettings newCompaction) {
         return new ContainerConfig(
-                memory, commit, checkpoint, table, read, newCompaction, gc, journalRecordsPerEpoch, store);
+                memory,
+                commit,
+                checkpoint,
+                table,
+                read,
+                newCompaction,
+                segmentChunks,
+                gc,
+                journalRecordsPerEpoch,
+                store);
+    }
+
+    public ContainerConfig withSegmentChunks(SegmentChunkSettings newSegmentChunks) {
+        return new ContainerConfig(
+                memory,
+                commit,
+                checkpoint,
+                table,
+                read,
+                compaction,
+                newSegmentChunks,
+                gc,
+                journalRecordsPerEpoch,
+                store);
     }
 
     public ContainerConfig withGc(GcSettings newGc) {
         return new ContainerConfig(
-                memory, commit, checkpoint, table, read, compaction, newGc, journalRecordsPerEpoch, store);
+                memory,
+                commit,
+                checkpoint,
+                table,
+                read,
+                compaction,
+                segmentChunks,
+                newGc,
+                journalRecordsPerEpoch,
+                store);
     }
 
     public ContainerConfig withJournalRecordsPerEpoch(int newJournalRecordsPerEpoch) {
         return new ContainerConfig(
-                memory, commit, checkpoint, table, read, compaction, gc, newJournalRecordsPerEpoch, store);
+                memory,
+                commit,
+                checkpoint,
+                table,
+                read,
+                compaction,
+                segmentChunks,
+                gc,
+                newJournalRecordsPerEpoch,
+                store);
     }
 
     public ContainerConfig withHedgeDelay(@Nullable Duration newHedgeDelay) {
@@ -100,6 +189,7 @@ public record ContainerConfig(
                 table,
                 read,
                 compaction,
+                segmentChunks,
                 gc,
                 journalRecordsPerEpoch,
                 new SchedulerSettings(store.maxConnections(), newHedgeDelay));

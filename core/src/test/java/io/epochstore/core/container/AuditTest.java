@@ -209,6 +209,7 @@ class AuditTest {
                 defaults.table(),
                 defaults.read(),
                 defaults.compaction(),
+                defaults.segmentChunks(),
                 defaults.gc(),
                 defaults.journalRecordsPerEpoch(),
                 new SchedulerSettings(maxConnections, null));

@@ -47,9 +47,14 @@ final class History {
 
     /** The unique content of one append, which may be sent many times from {@code createMillis} on. */
     record Payload(WriterKey writer, long sequence, int length, long contentSeed, long createMillis) {
+        /** A third of the segments are incompressible, and the others mix both kinds of payload. */
         byte[] generateBytes() {
             byte[] bytes = new byte[length];
             new SplittableRandom(contentSeed).nextBytes(bytes);
+            boolean isCompressible = writer.segmentId() % 3 != 0 && contentSeed % 4 != 0;
+            for (int index = Long.BYTES; isCompressible && index < length; index++) {
+                bytes[index] &= 3;
+            }
             return bytes;
         }
     }

@@ -2,6 +2,7 @@ package io.epochstore.core.simulation;
 
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.MemorySettings;
+import io.epochstore.core.format.chunk.SegmentChunkSettings;
 import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.core.maintenance.compaction.CompactionSettings;
 import io.epochstore.core.maintenance.gc.GcSettings;
@@ -9,6 +10,7 @@ import io.epochstore.core.read.range.ReadSettings;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.core.write.commit.CommitPolicy;
 import io.epochstore.core.write.commit.CommitSettings;
+import io.epochstore.objectstore.StorageClass;
 import io.epochstore.objectstore.scheduler.SchedulerSettings;
 import io.epochstore.simulator.RandomChoices;
 import java.time.Duration;
@@ -64,6 +66,7 @@ final class RandomConfig {
                         choices.drawDuration(1000, 30_000),
                         choices.drawDuration(100, 5000),
                         choices.drawDuration(1, 3000)),
+                deriveChunkSettings(targetChunkBytes),
                 new GcSettings(
                         choices.drawDuration(300, 3000),
                         choices.drawMagnitude(2, 50),
@@ -72,5 +75,13 @@ final class RandomConfig {
                         choices.drawDuration(500, 4000)),
                 choices.drawMagnitude(24, 400),
                 new SchedulerSettings(bucketCount * choices.drawMagnitude(16, 448), null));
+    }
+
+    /** A chunk has several blocks. In half of the runs, the compressor is defective. */
+    private static SegmentChunkSettings deriveChunkSettings(int targetChunkBytes) {
+        return new SegmentChunkSettings(
+                targetChunkBytes % 2 == 0 ? new DefectiveCompressor() : SegmentChunkSettings.DEFAULT.compressor(),
+                Math.clamp(targetChunkBytes / 32, 200, 4000),
+                StorageClass.STANDARD);
     }
 }

@@ -38,6 +38,9 @@ final class GetObject {
                 .set(HttpHeaderNames.ACCEPT_RANGES, "bytes")
                 .set(HttpHeaderNames.ETAG, Response.formatEntityTag(info))
                 .set(HttpHeaderNames.LAST_MODIFIED, Response.formatDate(info.createTimeMillis()));
+        if (info.storageClass() != ObjectInfo.StorageClass.STANDARD) {
+            headers.set("x-amz-storage-class", info.storageClass().name());
+        }
         Range range = parseRange(rangeHeader, info.sizeBytes());
         if (range == null) {
             return new Response(200, headers, reader, 0, info.sizeBytes(), 0);

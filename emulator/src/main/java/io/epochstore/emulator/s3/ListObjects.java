@@ -59,7 +59,7 @@ final class ListObjects {
                     .addElement("LastModified", Instant.ofEpochMilli(object.createTimeMillis()))
                     .addElement("ETag", Response.formatEntityTag(object))
                     .addElement("Size", object.sizeBytes())
-                    .addElement("StorageClass", "STANDARD")
+                    .addElement("StorageClass", object.storageClass().name())
                     .endElement("Contents");
         }
         for (String commonPrefix : commonPrefixes) {

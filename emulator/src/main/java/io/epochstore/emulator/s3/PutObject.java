@@ -1,11 +1,13 @@
 package io.epochstore.emulator.s3;
 
+import com.google.common.base.Enums;
 import com.google.common.base.Utf8;
 import io.epochstore.emulator.control.StoreEvent;
 import io.epochstore.emulator.statistics.EventLog;
 import io.epochstore.emulator.storage.Bucket;
 import io.epochstore.emulator.storage.ContentBuffer;
 import io.epochstore.emulator.storage.ObjectInfo;
+import io.epochstore.emulator.storage.ObjectInfo.StorageClass;
 import io.epochstore.emulator.storage.ObjectReader;
 import io.epochstore.emulator.storage.Storage;
 import io.epochstore.emulator.storage.StorageFullException;
@@ -76,12 +78,21 @@ final class PutObject {
 
     /** Creates the object that {@code head} names, and returns its ETag. */
     String createObject(Bucket bucket, RequestHead head, ContentBuffer content) throws IOException {
-        ObjectInfo info = new ObjectInfo(head.key(), content.getSizeBytes(), System.currentTimeMillis());
+        ObjectInfo info =
+                new ObjectInfo(head.key(), content.getSizeBytes(), System.currentTimeMillis(), parseStorageClass(head));
         if (!bucket.createObject(info, content)) {
             return Response.formatEntityTag(resolveConflict(bucket, head, content));
         }
         events.recordEvent(StoreEvent.Type.CREATED, head.client(), head.bucket(), head.key(), info.sizeBytes());
         return Response.formatEntityTag(info);
+    }
+
+    private static StorageClass parseStorageClass(RequestHead head) {
+        String name = head.headers().get("x-amz-storage-class", StorageClass.STANDARD.name());
+        return Enums.getIfPresent(StorageClass.class, name)
+                .toJavaUtil()
+                .orElseThrow(() ->
+                        new S3Exception(S3Error.INVALID_STORAGE_CLASS, "storage class " + name + " is not supported"));
     }
 
     /**

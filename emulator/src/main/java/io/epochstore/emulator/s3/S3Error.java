@@ -14,6 +14,7 @@ public enum S3Error {
     INVALID_PART("InvalidPart", 400),
     INVALID_PART_ORDER("InvalidPartOrder", 400),
     INVALID_REQUEST("InvalidRequest", 400),
+    INVALID_STORAGE_CLASS("InvalidStorageClass", 400),
     ACCESS_DENIED("AccessDenied", 403),
     KEY_TOO_LONG("KeyTooLongError", 400),
     MALFORMED_XML("MalformedXML", 400),

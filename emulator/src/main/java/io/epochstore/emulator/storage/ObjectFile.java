@@ -2,6 +2,7 @@ package io.epochstore.emulator.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochstore.emulator.storage.ObjectInfo.StorageClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.EOFException;
@@ -14,11 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The file of one object: a big-endian header (magic number, creation time, content size, key length), the key in UTF-8,
+ * The file of one object: a big-endian header (magic number plus storage class, creation time, content size, key length), the key in UTF-8,
  * then the content.
  */
 final class ObjectFile implements ObjectReader {
     private static final int MAGIC = 0x45534f31; // "ESO1"
+    private static final List<StorageClass> STORAGE_CLASSES = List.of(StorageClass.values());
     private static final int HEADER_BYTES = Integer.BYTES + 2 * Long.BYTES + Short.BYTES;
 
     private final Path path;
@@ -31,16 +33,16 @@ final class ObjectFile implements ObjectReader {
         this.channel = channel;
         ByteBuf header = Unpooled.buffer();
         readFully(0, HEADER_BYTES, header);
-        int magic = header.readInt();
+        int classIndex = header.readInt() - MAGIC;
         long createTimeMillis = header.readLong();
         long sizeBytes = header.readLong();
         int keyLength = header.readUnsignedShort();
         contentPosition = (long) HEADER_BYTES + keyLength;
-        if (magic != MAGIC || channel.size() != contentPosition + sizeBytes) {
+        if (classIndex < 0 || classIndex >= STORAGE_CLASSES.size() || channel.size() != contentPosition + sizeBytes) {
             throw new IOException(path + " of " + channel.size() + " bytes is truncated or is not an object file");
         }
         readFully(HEADER_BYTES, keyLength, header);
-        info = new ObjectInfo(header.toString(UTF_8), sizeBytes, createTimeMillis);
+        info = new ObjectInfo(header.toString(UTF_8), sizeBytes, createTimeMillis, STORAGE_CLASSES.get(classIndex));
     }
 
     static ObjectFile open(Path path) throws IOException {
@@ -58,7 +60,7 @@ final class ObjectFile implements ObjectReader {
         byte[] key = info.key().getBytes(UTF_8);
         List<ByteBuffer> parts = new ArrayList<>();
         parts.add(ByteBuffer.allocate(HEADER_BYTES + key.length)
-                .putInt(MAGIC)
+                .putInt(MAGIC + STORAGE_CLASSES.indexOf(info.storageClass()))
                 .putLong(info.createTimeMillis())
                 .putLong(info.sizeBytes())
                 .putShort((short) key.length)

@@ -1,7 +1,18 @@
 package io.epochstore.emulator.storage;
 
 /** What a listing reports about an object. */
-public record ObjectInfo(String key, long sizeBytes, long createTimeMillis) {
+public record ObjectInfo(String key, long sizeBytes, long createTimeMillis, StorageClass storageClass) {
+    /** The classes whose objects S3 serves without a restore. An object's file stores the index of its class in this order. */
+    public enum StorageClass {
+        STANDARD,
+        STANDARD_IA,
+        INTELLIGENT_TIERING,
+        GLACIER_IR
+    }
+
+    public ObjectInfo(String key, long sizeBytes, long createTimeMillis) {
+        this(key, sizeBytes, createTimeMillis, StorageClass.STANDARD);
+    }
 
     /** Compares keys as S3 does, by their UTF-8 bytes, which is the order of their code points. */
     public static int compareKeys(String left, String right) {

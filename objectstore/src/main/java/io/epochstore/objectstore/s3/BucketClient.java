@@ -32,6 +32,7 @@ final class BucketClient implements AutoCloseable {
     private final DateHeaderParser dateParser = new DateHeaderParser();
     private volatile boolean seaweedFsDetected;
     private volatile boolean minioDetected;
+    private volatile boolean storageClassRefused;
 
     /** Takes ownership of {@code transport}. */
     BucketClient(
@@ -69,6 +70,15 @@ final class BucketClient implements AutoCloseable {
     /** Returns whether any response so far came from MinIO. */
     boolean isMinioDetected() {
         return minioDetected;
+    }
+
+    /** Returns whether the bucket has refused the storage class of a PUT. A process uses one class besides the default. */
+    boolean hasRefusedStorageClass() {
+        return storageClassRefused;
+    }
+
+    void recordStorageClassRefusal() {
+        storageClassRefused = true;
     }
 
     S3Request newBucketRequest(HttpMethod method) {

@@ -1,5 +1,7 @@
 package io.epochstore.objectstore.s3;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
@@ -25,6 +27,11 @@ final class ErrorResponseException extends IOException {
                 S3Protocol.classifyError(statusCode, errorCode),
                 ("HTTP " + statusCode + " " + errorCode + " " + error.getText("Message")).strip()
                         + describeLikelyCause(response, errorCode));
+    }
+
+    /** Returns this error as one that the next attempt avoids. */
+    ErrorResponseException toTransient() {
+        return new ErrorResponseException(Kind.TRANSIENT, requireNonNull(getMessage()));
     }
 
     Kind getKind() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import io.epochstore.objectstore.StorageClass;
 import io.epochstore.objectstore.http.RequestHead;
 import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import java.time.Instant;
@@ -29,6 +30,7 @@ import software.amazon.awssdk.core.exception.SdkClientException;
 final class RequestSigner {
     private static final String ALGORITHM = "AWS4-HMAC-SHA256";
     private static final String TOKEN_HEADER = "x-amz-security-token";
+    private static final String STORAGE_CLASS_HEADER = "x-amz-storage-class";
     private static final String UNSIGNED_PAYLOAD = "UNSIGNED-PAYLOAD";
     private static final DateTimeFormatter TIMESTAMP_FORMAT =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
@@ -93,8 +95,15 @@ final class RequestSigner {
             names.append(name).append(';');
             lines.append(name).append(": ").append(value).append("\r\n");
         });
-        String canonicalHeaders = headers.append(context.commonHeaders()).toString();
-        String headerNames = names.append(context.commonNames()).toString();
+        headers.append(context.commonHeaders());
+        names.append(context.commonNames());
+        if (request.getStorageClass() != StorageClass.STANDARD) {
+            headers.append(STORAGE_CLASS_HEADER + ":" + request.getStorageClass() + "\n");
+            names.append(";" + STORAGE_CLASS_HEADER);
+            lines.append(STORAGE_CLASS_HEADER + ": " + request.getStorageClass() + "\r\n");
+        }
+        String canonicalHeaders = headers.toString();
+        String headerNames = names.toString();
         String path = request.getEncodedPath();
         String query = request.formatQuery();
         String canonicalRequest = request.getMethod().name()

@@ -3,12 +3,14 @@ package io.epochstore.objectstore.s3;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ChecksummedBuffer;
 import io.epochstore.objectstore.ConsumableBuffer;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.StorageClass;
 import io.epochstore.objectstore.http.UploadPause;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** The object operations on one prefix of one S3 bucket. Each call makes a single attempt. Thread-safe. */
@@ -131,7 +134,22 @@ final class S3ObjectStore implements ObjectStore {
             consumable.startUpload(key);
         }
         checkArgument(content.isReadable(), "content of %s is empty", key);
-        return new S3Call<>("PUT", key, newCreateRequest(key, content), content, S3Responses::decodeCreateResult);
+        return new S3Call<>("PUT", key, newCreateRequest(key, content), content, this::decodeCreateResult);
+    }
+
+    /** A bucket that was added to a running cluster may lack the storage class, which must not stop its checkpoints. */
+    private CreateResult decodeCreateResult(FullHttpResponse response) throws IOException {
+        try {
+            return S3Responses.decodeCreateResult(response);
+        } catch (ErrorResponseException error) {
+            if (!ErrorResponseException.parseError(response).getText("Code").equals("InvalidStorageClass")) {
+                throw error;
+            }
+            LoggerFactory.getLogger(S3ObjectStore.class)
+                    .warn("Bucket {} refuses the storage class, so its objects use the default one", getName());
+            client.recordStorageClassRefusal();
+            throw error.toTransient();
+        }
     }
 
     /** Returns the conditional PUT of {@code key}, with the checksums of {@code content}. */
@@ -140,7 +158,11 @@ final class S3ObjectStore implements ObjectStore {
                 // Without a type, SeaweedFS stores an empty object if the connection closes before the body.
                 .putHeader("content-type", "application/octet-stream")
                 .putHeader("if-none-match", "*")
-                .putHeader("x-amz-checksum-crc32c", S3Protocol.computeChecksum(content));
+                .putHeader("x-amz-checksum-crc32c", S3Protocol.computeChecksum(content))
+                .setStorageClass(
+                        client.hasRefusedStorageClass()
+                                ? StorageClass.STANDARD
+                                : ChecksummedBuffer.getStorageClass(content));
         // SeaweedFS verifies only MD5, which costs too much CPU time to send to every store.
         return client.isSeaweedFsDetected() ? request.putHeader("content-md5", computeMd5(content)) : request;
     }

@@ -1,5 +1,6 @@
 package io.epochstore.objectstore.s3;
 
+import io.epochstore.objectstore.StorageClass;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.SortedMap;
 import java.util.StringJoiner;
@@ -12,6 +13,7 @@ final class S3Request {
     private final String encodedPath;
     private final SortedMap<String, String> encodedParameters = new TreeMap<>();
     private final SortedMap<String, String> headers = new TreeMap<>();
+    private StorageClass storageClass = StorageClass.STANDARD;
 
     S3Request(HttpMethod method, String encodedPath) {
         this.method = method;
@@ -28,6 +30,16 @@ final class S3Request {
     S3Request putHeader(String name, String value) {
         headers.put(name, value);
         return this;
+    }
+
+    /** Sets the only header that sorts after those of the signer. */
+    S3Request setStorageClass(StorageClass newClass) {
+        storageClass = newClass;
+        return this;
+    }
+
+    StorageClass getStorageClass() {
+        return storageClass;
     }
 
     HttpMethod getMethod() {

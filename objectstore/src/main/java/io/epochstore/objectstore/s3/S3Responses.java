@@ -8,6 +8,7 @@ import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.StorageClass;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -84,7 +85,11 @@ final class S3Responses {
         List<ListPage.Entry> entries = new ArrayList<>();
         for (S3Xml object : result.getChildren("Contents")) {
             String key = isUrlEncoded ? SdkHttpUtils.urlDecode(object.getText("Key")) : object.getText("Key");
-            entries.add(new ListPage.Entry(removePrefix(key, prefix), parseNumber(object.getText("Size"))));
+            String storageClass = object.getText("StorageClass");
+            entries.add(new ListPage.Entry(
+                    removePrefix(key, prefix),
+                    parseNumber(object.getText("Size")),
+                    storageClass.isEmpty() ? StorageClass.STANDARD.name() : storageClass));
         }
         if (!result.getText("IsTruncated").equals("true")) {
             return new ListPage(entries, null);

@@ -9,17 +9,21 @@ import io.epochstore.emulator.EmulatorOptions;
 import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ChecksummedBuffer;
 import io.epochstore.objectstore.ConsumableBuffer;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.DeleteResult;
+import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException.Kind;
 import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.StorageClass;
 import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -98,6 +102,7 @@ class EmulatorContractTest extends ObjectStoreContract {
                 ByteBufAllocator.DEFAULT,
                 components,
                 Hashing.crc32c().hashBytes(bytes).asInt(),
+                StorageClass.STANDARD,
                 sizeBytes -> memory.setZero(releasedBytes.getAndAdd(sizeBytes), sizeBytes));
 
         assertThat(store.create("c0/key", content)).isEqualTo(CreateResult.CREATED);
@@ -107,6 +112,36 @@ class EmulatorContractTest extends ObjectStoreContract {
         assertFailure(() -> store.create("c0/key", content), Kind.REJECTED, "c0/key");
         content.release();
         assertThat(memory.release()).isTrue();
+    }
+
+    @Test
+    void objectIsCreatedInTheStorageClassOfItsContent() {
+        byte[] bytes = createBytes(10);
+        var content = new ChecksummedBuffer(
+                ByteBufAllocator.DEFAULT,
+                List.of(Unpooled.wrappedBuffer(bytes)),
+                Hashing.crc32c().hashBytes(bytes).asInt(),
+                StorageClass.GLACIER_IR);
+
+        store.create("c0/cold", content);
+        content.release();
+        create("c0/standard", bytes);
+
+        assertThat(listEntries("c0/"))
+                .containsExactlyInAnyOrder(
+                        new ListPage.Entry("c0/cold", 10, "GLACIER_IR"),
+                        new ListPage.Entry("c0/standard", 10, "STANDARD"));
+    }
+
+    private List<ListPage.Entry> listEntries(String prefix) {
+        List<ListPage.Entry> entries = new ArrayList<>();
+        String cursor = null;
+        do {
+            ListPage page = store.list(prefix, cursor);
+            entries.addAll(page.objects());
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        return entries;
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.base.Throwables;
+import io.epochstore.objectstore.StorageClass;
 import io.epochstore.objectstore.http.RequestHead;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -93,6 +94,12 @@ class RequestSignerTest {
                         .build();
                 assertThat(parseHeaders(signer.sign(request, timeMillis)).get("Authorization"))
                         .isEqualTo(computeSdkAuthorization(sdkRequest, identity, timeMillis));
+                SdkHttpRequest coldRequest = sdkRequest.toBuilder()
+                        .putHeader("x-amz-storage-class", "GLACIER_IR")
+                        .build();
+                assertThat(parseHeaders(signer.sign(request.setStorageClass(StorageClass.GLACIER_IR), timeMillis))
+                                .get("Authorization"))
+                        .isEqualTo(computeSdkAuthorization(coldRequest, identity, timeMillis));
             }
         }
     }

@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 
 /**
- * The bytes of one append, which start with its id and length.
+ * The bytes of one append, which start with its id and length. Those with an even id are compressible.
  *
  * @param predecessorId the id of the previous payload of the same writer, or {@link #NO_PREDECESSOR}
  */
@@ -18,6 +18,9 @@ record Payload(int id, int length, long segmentId, UUID writerId, long sequence,
     static ByteString createBytes(int id, int length) {
         byte[] bytes = new byte[length];
         new SplittableRandom(id).nextBytes(bytes);
+        for (int index = 0; id % 2 == 0 && index < length; index++) {
+            bytes[index] &= 3;
+        }
         ByteBuffer.wrap(bytes).putInt(id).putInt(length);
         return UnsafeByteOperations.unsafeWrap(bytes);
     }

@@ -13,6 +13,7 @@ import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ChecksummedBuffer;
 import io.epochstore.objectstore.ConsumableBuffer;
 import io.epochstore.objectstore.CreateResult;
+import io.epochstore.objectstore.StorageClass;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
@@ -34,6 +35,7 @@ public final class ChunkBuilder implements AutoCloseable {
     private final List<ChunkExtent> extents = new ArrayList<>();
     private final CRC32C contentChecksum = new CRC32C();
     private final CombinedChecksum objectChecksum = new CombinedChecksum();
+    private StorageClass storageClass = StorageClass.STANDARD;
     private int sizeBytes;
     private byte @Nullable [] footer;
 
@@ -64,6 +66,7 @@ public final class ChunkBuilder implements AutoCloseable {
         byte[] index = content.encodeIndex(new BlockChecksums(store.clusterId(), extent));
         contentChecksum.update(index);
         addMetadata(index);
+        storageClass = content.getStorageClass();
         extents.add(extent);
         return extent;
     }
@@ -136,8 +139,8 @@ public final class ChunkBuilder implements AutoCloseable {
         addMetadata(footer);
         int crc32c = objectChecksum.getCrc32c();
         ByteBuf content = onReleased == null
-                ? new ChecksummedBuffer(allocator, components, crc32c)
-                : new ConsumableBuffer(allocator, components, crc32c, onReleased);
+                ? new ChecksummedBuffer(allocator, components, crc32c, storageClass)
+                : new ConsumableBuffer(allocator, components, crc32c, storageClass, onReleased);
         components.clear();
         return content;
     }

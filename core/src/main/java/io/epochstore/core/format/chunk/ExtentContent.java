@@ -2,6 +2,7 @@ package io.epochstore.core.format.chunk;
 
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.objectstore.StorageClass;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 
@@ -24,6 +25,7 @@ public final class ExtentContent {
     private final int[] blockCrc32cs;
 
     private final int dataCrc32c;
+    private final StorageClass storageClass;
 
     /** Creates a raw extent. */
     ExtentContent(long segmentId, long startOffset, int length, List<ByteBuf> slices, int[] blockCrc32cs) {
@@ -34,7 +36,8 @@ public final class ExtentContent {
                 RawEncoding.INSTANCE,
                 slices,
                 blockCrc32cs,
-                CombinedChecksum.combineBlockCrc32cs(blockCrc32cs, ChunkExtent.BLOCK_BYTES, length));
+                CombinedChecksum.combineBlockCrc32cs(blockCrc32cs, ChunkExtent.BLOCK_BYTES, length),
+                StorageClass.STANDARD);
     }
 
     private ExtentContent(
@@ -44,7 +47,8 @@ public final class ExtentContent {
             ExtentEncoding encoding,
             List<ByteBuf> slices,
             int[] blockCrc32cs,
-            int dataCrc32c) {
+            int dataCrc32c,
+            StorageClass storageClass) {
         this.segmentId = segmentId;
         this.startOffset = startOffset;
         this.length = length;
@@ -52,6 +56,7 @@ public final class ExtentContent {
         this.slices = slices;
         this.blockCrc32cs = blockCrc32cs;
         this.dataCrc32c = dataCrc32c;
+        this.storageClass = storageClass;
     }
 
     /** Encodes {@code slices}, the bytes of a segment from {@code startOffset} on, as a raw extent, in one pass and without a copy. */
@@ -66,7 +71,17 @@ public final class ExtentContent {
 
     /** Returns the same range of the segment as the compressed {@code blocks}. */
     ExtentContent withBlocks(ZstdEncoding newEncoding, List<ByteBuf> blocks, int[] logicalCrc32cs, int storedCrc32c) {
-        return new ExtentContent(segmentId, startOffset, length, newEncoding, blocks, logicalCrc32cs, storedCrc32c);
+        return new ExtentContent(
+                segmentId, startOffset, length, newEncoding, blocks, logicalCrc32cs, storedCrc32c, storageClass);
+    }
+
+    /** Returns this extent for a segment chunk in {@code newClass}. */
+    ExtentContent withStorageClass(StorageClass newClass) {
+        return new ExtentContent(segmentId, startOffset, length, encoding, slices, blockCrc32cs, dataCrc32c, newClass);
+    }
+
+    StorageClass getStorageClass() {
+        return storageClass;
     }
 
     ChunkExtent locateAt(ChunkKey chunk, int position) {

@@ -2,14 +2,17 @@ package io.epochstore.core.format.chunk;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.objectstore.StorageClass;
+
 /**
  * How new segment chunks are stored. Readers need none of it.
  *
  * @param blockBytes the logical size of a compressed block
+ * @param storageClass the class of the chunks that are large, final and long-lived
  */
-public record SegmentChunkSettings(BlockCompressor compressor, int blockBytes) {
-    public static final SegmentChunkSettings DEFAULT =
-            new SegmentChunkSettings(new ZstdCompressor(ZstdCompressor.DEFAULT_LEVEL), ZstdEncoding.MAX_BLOCK_BYTES);
+public record SegmentChunkSettings(BlockCompressor compressor, int blockBytes, StorageClass storageClass) {
+    public static final SegmentChunkSettings DEFAULT = new SegmentChunkSettings(
+            new ZstdCompressor(ZstdCompressor.DEFAULT_LEVEL), ZstdEncoding.MAX_BLOCK_BYTES, StorageClass.STANDARD);
 
     public SegmentChunkSettings {
         checkArgument(
@@ -22,6 +25,11 @@ public record SegmentChunkSettings(BlockCompressor compressor, int blockBytes) {
 
     /** Returns these settings with zstd's {@code level}, or without compression if it is 0. */
     public SegmentChunkSettings withCompressionLevel(int level) {
-        return new SegmentChunkSettings(level == 0 ? BlockCompressor.NONE : new ZstdCompressor(level), blockBytes);
+        return new SegmentChunkSettings(
+                level == 0 ? BlockCompressor.NONE : new ZstdCompressor(level), blockBytes, storageClass);
+    }
+
+    public SegmentChunkSettings withStorageClass(StorageClass newClass) {
+        return new SegmentChunkSettings(compressor, blockBytes, newClass);
     }
 }

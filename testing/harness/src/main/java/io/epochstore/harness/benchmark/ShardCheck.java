@@ -5,6 +5,7 @@ import io.epochstore.harness.history.History;
 import io.epochstore.harness.load.LoadGenerator;
 import io.epochstore.harness.report.ClusterResult;
 import io.epochstore.harness.report.ShardResult;
+import io.epochstore.harness.report.StoredChunks;
 import io.epochstore.harness.report.TraceAnalyzer;
 import io.epochstore.harness.store.BenchmarkStore;
 import io.epochstore.harness.trace.SegmentTrace;
@@ -22,7 +23,7 @@ final class ShardCheck {
     private final BenchmarkListener listener;
     private final StoreCheck storeCheck;
     private long readBackBytes;
-    private long storedBytes;
+    private StoredChunks storedChunks = StoredChunks.NONE;
 
     /** Lists the store. The first shard also compares it with the metadata. */
     ShardCheck(ShardTrace trace, ClusterResult cluster, BenchmarkStore store, BenchmarkListener listener)
@@ -45,7 +46,7 @@ final class ShardCheck {
             readBackBytes =
                     new ReadBack(client, trace.violations(), cluster.settledMicros()).checkSegments(trace.segments());
         }
-        storedBytes = storeCheck.checkListedChunks(trace.segments());
+        storedChunks = StoredChunks.priceChunks(storeCheck.checkListedChunks(trace.segments()));
         if (history.isPresent()) {
             storeCheck.checkPreloadedChunks(trace.segments(), history.get());
         }
@@ -59,7 +60,7 @@ final class ShardCheck {
                         .mapToLong(SegmentTrace::getVerifiedBytes)
                         .sum(),
                 readBackBytes,
-                storedBytes,
+                storedChunks,
                 trace.violations().toSummary());
     }
 }

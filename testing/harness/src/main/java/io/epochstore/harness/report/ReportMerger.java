@@ -123,9 +123,12 @@ public final class ReportMerger {
     private void addVerification() {
         fields.put("verifiedBytes", sumShards(ShardResult::verifiedBytes));
         fields.put("readBackBytes", sumShards(ShardResult::readBackBytes));
-        fields.put("storedBytes", sumShards(ShardResult::storedBytes));
-        putRatio("compressionRatio", (double) sumShards(ShardResult::readBackBytes), (double)
-                sumShards(ShardResult::storedBytes));
+        double readBackBytes = (double) sumShards(ShardResult::readBackBytes);
+        StoredChunks stored = sumStoredChunks();
+        fields.put("storedBytes", stored.sizeBytes());
+        fields.put("coldStoredBytes", stored.coldBytes());
+        putRatio("compressionRatio", readBackBytes, (double) stored.sizeBytes());
+        putRatio("storageDollarsPerTBMonth", stored.monthlyDollars(), readBackBytes / BYTES_PER_GB / 1000);
         fields.put("expiredUnreadBytes", sumShards(shard -> shard.load().expiredUnreadBytes()));
         fields.put("injectedFaults", cluster.faults().size());
     }
@@ -222,11 +225,16 @@ public final class ReportMerger {
         putNumber("maxGarbageAgeSeconds", cluster.garbage().maxAgeMillis() / 1000.0);
     }
 
+    private StoredChunks sumStoredChunks() {
+        return shards.stream().map(ShardResult::storedChunks).reduce(StoredChunks.NONE, StoredChunks::add);
+    }
+
     private double computeRequestDollars(StoreTraffic traffic) {
         RequestPrices prices = RequestPrices.forProfile(cluster.workload().storeProfile());
         RequestPrices logPrices = RequestPrices.forProfile(cluster.workload().logStoreProfile());
         StoreTraffic logTraffic = cluster.cost().logBucketTraffic();
         return prices.computeDollars(traffic)
+                + sumStoredChunks().putSurchargeDollars()
                 + (logTraffic == null ? 0 : logPrices.computeDollars(logTraffic) - prices.computeDollars(logTraffic));
     }
 

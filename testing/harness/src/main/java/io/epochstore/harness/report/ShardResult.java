@@ -8,12 +8,12 @@ import io.epochstore.harness.trace.Violations;
  *
  * @param verifiedBytes the bytes of all reads that matched the trace, during the load and in the read-back
  * @param readBackBytes the retained appends that the read-back verified
- * @param storedBytes the size of the segment chunks that the run wrote for this shard and that remain
+ * @param storedChunks the segment chunks that the run wrote for this shard and that remain
  */
 public record ShardResult(
         LoadSummary load,
         TraceStatistics statistics,
         long verifiedBytes,
         long readBackBytes,
-        long storedBytes,
+        StoredChunks storedChunks,
         Violations.Summary violations) {}

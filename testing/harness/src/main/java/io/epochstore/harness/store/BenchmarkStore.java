@@ -3,8 +3,12 @@ package io.epochstore.harness.store;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.epochstore.core.bucket.MonitoredBuckets;
+import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.chunk.ChunkReader;
 import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
@@ -37,6 +41,8 @@ public final class BenchmarkStore implements AutoCloseable {
     /** Loaded at the first use, which follows the load and any loss of a log bucket. */
     private final Supplier<MonitoredBuckets> buckets = Suppliers.memoize(this::loadBuckets);
 
+    private final Supplier<ClusterRecord> clusterRecord = Suppliers.memoize(this::loadClusterRecord);
+
     public BenchmarkStore(String storeUri) {
         this.storeUri = storeUri;
         connections = S3Stores.open(StoreUri.parseList(storeUri), environment, ByteBufAllocator.DEFAULT, CLIENT_NAME);
@@ -67,6 +73,12 @@ public final class BenchmarkStore implements AutoCloseable {
 
     public FsckReport runFsck(FsckOptions options) {
         return new Fsck(getObjects(), buckets.get(), loadClusterRecord(), environment, options).run();
+    }
+
+    /** Returns the extent that the footer of {@code key} describes. */
+    public ChunkExtent readFooter(SegmentChunkKey key) {
+        var store = new ContainerStore(getObjects(), clusterRecord.get().clusterId(), key.containerId());
+        return new ChunkReader(store, environment.scheduler()).readFooter(key).getFirst();
     }
 
     public boolean containsKey(String key) {

@@ -52,7 +52,7 @@ public final class StoreCheck {
         }
         Queue<ListPage.Entry> entries = new ConcurrentLinkedQueue<>();
         Tasks.runForEach(prefixes, CONCURRENT_REQUESTS, prefix -> entries.addAll(store.listObjects(prefix)));
-        listing = new StoreListing(entries);
+        listing = new StoreListing(entries, store::readFooter);
     }
 
     /** Compares the whole store with its metadata. */
@@ -79,14 +79,15 @@ public final class StoreCheck {
     /**
      * Compares the listing with {@code segments}, whose final states the read-back has recorded.
      *
-     * @return the size of their listed chunks
+     * @return their listed chunks
      */
-    public long checkListedChunks(List<SegmentTrace> segments) {
-        segments.forEach(trace -> listing.checkSegment(trace, violations));
+    public List<ListPage.Entry> checkListedChunks(List<SegmentTrace> segments)
+            throws InterruptedException, ExecutionException {
+        Tasks.runForEach(segments, CONCURRENT_REQUESTS, trace -> listing.checkSegment(trace, violations));
         return segments.stream()
                 .map(SegmentTrace::getSegment)
-                .mapToLong(listing::sumChunkBytes)
-                .sum();
+                .flatMap(listing::streamChunks)
+                .toList();
     }
 
     /** Probes each segment's preloaded chunks on both sides of its start offset, and at a random index. */

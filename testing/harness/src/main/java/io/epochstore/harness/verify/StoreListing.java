@@ -2,8 +2,11 @@ package io.epochstore.harness.verify;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.chunk.PackFormat;
 import io.epochstore.core.format.chunk.SegmentChunkFormat;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.harness.trace.SegmentState;
@@ -16,22 +19,27 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
- * The data objects of a settled run, compared with the trace by key and size alone. It reads no metadata, so it also
+ * The data objects of a settled run, compared with the trace by key and size, and by the footer of a compressed chunk. It reads no table, so it also
  * detects what {@code fsck} cannot: tables that are consistent with the objects, but wrong.
  */
 final class StoreListing {
-    private record Chunk(SegmentChunkKey key, long sizeBytes) {}
+    private record Chunk(SegmentChunkKey key, ListPage.Entry entry) {}
 
     private final ListMultimap<Long, Chunk> chunksBySegmentId = ArrayListMultimap.create();
     private final List<PackKey> packs = new ArrayList<>();
+    private final Function<SegmentChunkKey, ChunkExtent> readFooter;
 
-    StoreListing(Collection<ListPage.Entry> entries) {
+    /** {@code readFooter} blocks, and throws {@link CorruptObjectException} if the chunk has no valid footer. */
+    StoreListing(Collection<ListPage.Entry> entries, Function<SegmentChunkKey, ChunkExtent> readFooter) {
+        this.readFooter = readFooter;
         for (ListPage.Entry entry : entries) {
             ChunkKey key = ChunkKey.parse(entry.key()).orElse(null);
             if (key instanceof SegmentChunkKey chunkKey) {
-                chunksBySegmentId.put(chunkKey.segmentId(), new Chunk(chunkKey, entry.sizeBytes()));
+                chunksBySegmentId.put(chunkKey.segmentId(), new Chunk(chunkKey, entry));
             } else if (key instanceof PackKey packKey) {
                 packs.add(packKey);
             }
@@ -42,10 +50,8 @@ final class StoreListing {
         packs.forEach(key -> violations.add(ViolationKind.LEAKED_OBJECT, "%s remains after compaction", key));
     }
 
-    long sumChunkBytes(TracedSegment segment) {
-        return chunksBySegmentId.get(segment.id()).stream()
-                .mapToLong(Chunk::sizeBytes)
-                .sum();
+    Stream<ListPage.Entry> streamChunks(TracedSegment segment) {
+        return chunksBySegmentId.get(segment.id()).stream().map(Chunk::entry);
     }
 
     /** Checks that the segment's chunks hold each retained byte of the run exactly once, and that each holds one. */
@@ -65,18 +71,7 @@ final class StoreListing {
                         ViolationKind.LEAKED_OBJECT, "%s is not needed for %s in %s", chunk.key(), segment, state);
                 continue;
             }
-            long expectedSize = length > chunk.sizeBytes()
-                    ? length
-                    : SegmentChunkFormat.computeObjectSize(chunk.key(), (int) length);
-            if (chunk.sizeBytes() != expectedSize) {
-                violations.add(
-                        chunk.sizeBytes() < expectedSize ? ViolationKind.MISSING_OBJECT : ViolationKind.LEAKED_OBJECT,
-                        "%s has %d bytes, but needs %d to end at offset %d",
-                        chunk.key(),
-                        chunk.sizeBytes(),
-                        expectedSize,
-                        coveredStart);
-            }
+            checkChunkLength(chunk, length, violations);
             coveredStart = chunk.key().startOffset();
         }
         if (coveredStart > retainedStart) {
@@ -86,6 +81,29 @@ final class StoreListing {
                     retainedStart,
                     coveredStart,
                     segment);
+        }
+    }
+
+    private void checkChunkLength(Chunk chunk, long length, Violations violations) {
+        long sizeBytes = chunk.entry().sizeBytes();
+        long expectedSize =
+                length > sizeBytes ? length : SegmentChunkFormat.computeObjectSize(chunk.key(), (int) length);
+        if (sizeBytes == expectedSize) {
+            return;
+        }
+        try {
+            ChunkExtent extent = readFooter.apply(chunk.key());
+            if (extent.length() != length || PackFormat.computeObjectSize(List.of(extent)) != sizeBytes) {
+                violations.add(
+                        extent.length() < length ? ViolationKind.MISSING_OBJECT : ViolationKind.LEAKED_OBJECT,
+                        "%s of %d bytes ends at offset %d, expected %d",
+                        chunk.key(),
+                        sizeBytes,
+                        extent.getEndOffset(),
+                        extent.startOffset() + length);
+            }
+        } catch (CorruptObjectException failure) {
+            violations.add(ViolationKind.MISSING_OBJECT, "%s", failure.getMessage());
         }
     }
 }

@@ -192,7 +192,8 @@ class ReportMergerTest {
                 new Shard(containerId, 2), WINDOW, segment.getVerifiableLength(), sendLagMicros, 1, 0, 0, 0);
         ShardTrace trace =
                 new ShardTrace(summary, List.of(segment), List.of(), List.of(), List.of(), List.of(), violations);
-        return new ShardResult(summary, TraceAnalyzer.analyzeTrace(trace, cluster), 0, 0, 0, violations.toSummary());
+        return new ShardResult(
+                summary, TraceAnalyzer.analyzeTrace(trace, cluster), 0, 0, StoredChunks.NONE, violations.toSummary());
     }
 
     /** Returns hosts whose nodes use half a core, and whose RSS grows by 1 MB a second. */

@@ -2,15 +2,22 @@ package io.epochstore.harness.verify;
 
 import static io.epochstore.harness.trace.ViolationKind.LEAKED_OBJECT;
 import static io.epochstore.harness.trace.ViolationKind.MISSING_OBJECT;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.core.format.chunk.SegmentChunkFormat;
+import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.chunk.ExtentEncoding;
+import io.epochstore.core.format.chunk.PackFormat;
+import io.epochstore.core.format.chunk.RawEncoding;
+import io.epochstore.core.format.chunk.ZstdEncoding;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.harness.trace.TraceFixture;
 import io.epochstore.harness.trace.ViolationKind;
 import io.epochstore.objectstore.ListPage;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +25,7 @@ import org.junit.jupiter.api.Test;
 /** The segment under test retains the offsets from 100 to 300. */
 class StoreListingTest {
     private final TraceFixture fixture = new TraceFixture();
+    private final Map<SegmentChunkKey, ChunkExtent> footers = new HashMap<>();
     private long serial;
 
     @BeforeEach
@@ -71,13 +79,39 @@ class StoreListingTest {
         assertThat(checkListing(createChunk(100, 299))).containsExactly(MISSING_OBJECT);
     }
 
+    @Test
+    void acceptsACompressedChunk() {
+        assertThat(checkListing(createCompressedChunk(100, 300))).isEmpty();
+    }
+
+    @Test
+    void reportsACompressedChunkThatEndsEarly() {
+        assertThat(checkListing(createCompressedChunk(100, 299))).containsExactly(MISSING_OBJECT);
+    }
+
+    @Test
+    void reportsACompressedChunkThatOverlapsTheNext() {
+        assertThat(checkListing(createCompressedChunk(100, 250), createChunk(200, 300)))
+                .containsExactly(LEAKED_OBJECT);
+    }
+
     private ListPage.Entry createChunk(int startOffset, int endOffset) {
+        return createChunk(startOffset, endOffset, RawEncoding.INSTANCE);
+    }
+
+    private ListPage.Entry createCompressedChunk(int startOffset, int endOffset) {
+        return createChunk(startOffset, endOffset, new ZstdEncoding(1000, 20, 0, List.of()));
+    }
+
+    private ListPage.Entry createChunk(int startOffset, int endOffset, ExtentEncoding encoding) {
         SegmentChunkKey key = new SegmentChunkKey(0, 1, fixture.segment.id(), startOffset, serial++);
-        return new ListPage.Entry(key.format(), SegmentChunkFormat.computeObjectSize(key, endOffset - startOffset));
+        var extent = new ChunkExtent(key.segmentId(), startOffset, endOffset - startOffset, key, 0, encoding);
+        footers.put(key, extent);
+        return new ListPage.Entry(key.format(), PackFormat.computeObjectSize(List.of(extent)));
     }
 
     private Set<ViolationKind> checkListing(ListPage.Entry... entries) {
-        StoreListing listing = new StoreListing(List.of(entries));
+        StoreListing listing = new StoreListing(List.of(entries), key -> requireNonNull(footers.get(key)));
         listing.checkNoPacksRemain(fixture.violations);
         listing.checkSegment(fixture.trace, fixture.violations);
         return fixture.findViolations();

@@ -1,12 +1,13 @@
 package io.epochstore.verifier.history;
 
+import static io.epochstore.verifier.history.Payload.INDEX_BITS;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Run-length encodes delivered words as fragments, without loss. Thread-safe. */
 public final class FragmentDecoder {
-    private static final int INDEX_BITS = 24;
     /** Matches no append, because payload ids are positive. */
     private static final Fragment DISCONTINUITY = new Fragment(-1, 0, 0);
 
@@ -28,7 +29,8 @@ public final class FragmentDecoder {
         for (byte value : bytes.toByteArray()) {
             word = (word << Byte.SIZE) | Byte.toUnsignedLong(value);
             if (++nextOffset % Payload.WORD_BYTES == 0) {
-                addWord((int) (word >> INDEX_BITS), ((int) word & ((1 << INDEX_BITS) - 1)) * Payload.WORD_BYTES);
+                long plain = Payload.decodeWord(word);
+                addWord((int) (plain >> INDEX_BITS), ((int) plain & ((1 << INDEX_BITS) - 1)) * Payload.WORD_BYTES);
             }
         }
     }
