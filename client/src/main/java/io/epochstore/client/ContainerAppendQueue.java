@@ -91,13 +91,13 @@ final class ContainerAppendQueue {
             return false;
         }
         while (!unsent.isEmpty() && window.hasRoom()) {
-            if (!batch.hasRoom(unsent.element().payload.size())) {
+            if (!batch.hasRoom(unsent.element().payload.size(), unsent.element().annotation)) {
                 return true;
             }
             PendingAppend append = unsent.remove();
             if (!append.isResolved()) {
                 long requestId = ((firstInFlightSerial + inFlight.size()) << CONTAINER_ID_BITS) | containerId;
-                batch.addAppend(append.writer.createHeader(append, requestId), append.payload);
+                batch.addAppend(append.writer.createHeader(append, requestId), append.payload, append.annotation);
                 append.ambiguousAttemptCount++;
                 inFlight.add(append);
                 window.recordSend(append.sizeBytes);

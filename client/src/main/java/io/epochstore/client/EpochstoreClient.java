@@ -3,24 +3,31 @@ package io.epochstore.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.v1.CreateSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentResponse;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.FindEventTimeRangeRequest;
+import io.epochstore.protocol.v1.FindEventTimeRangeResponse;
 import io.epochstore.protocol.v1.FindOffsetRequest;
 import io.epochstore.protocol.v1.FindOffsetResponse;
 import io.epochstore.protocol.v1.GetSegmentInfoRequest;
+import io.epochstore.protocol.v1.ScanAttributesRequest;
+import io.epochstore.protocol.v1.ScanAttributesResponse;
 import io.epochstore.protocol.v1.SealSegmentRequest;
 import io.epochstore.protocol.v1.SegmentResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SetRetentionRequest;
 import io.epochstore.protocol.v1.TruncateSegmentRequest;
+import io.epochstore.protocol.v1.UpdateAttributesRequest;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +59,13 @@ public final class EpochstoreClient implements AutoCloseable {
             UnaryMethod.ofQuery(SegmentServiceGrpc.getGetSegmentInfoMethod(), SegmentResponse::getError);
     private static final UnaryMethod<FindOffsetRequest, FindOffsetResponse> FIND_OFFSET =
             UnaryMethod.ofQuery(SegmentServiceGrpc.getFindOffsetMethod(), FindOffsetResponse::getError);
+    private static final UnaryMethod<FindEventTimeRangeRequest, FindEventTimeRangeResponse> FIND_EVENT_TIME_RANGE =
+            UnaryMethod.ofQuery(SegmentServiceGrpc.getFindEventTimeRangeMethod(), FindEventTimeRangeResponse::getError);
+    private static final UnaryMethod<ScanAttributesRequest, ScanAttributesResponse> SCAN_ATTRIBUTES =
+            UnaryMethod.ofQuery(SegmentServiceGrpc.getScanAttributesMethod(), ScanAttributesResponse::getError);
+    private static final UnaryMethod<UpdateAttributesRequest, SegmentResponse> UPDATE_ATTRIBUTES =
+            UnaryMethod.ofMutation(SegmentServiceGrpc.getUpdateAttributesMethod(), SegmentResponse::getError)
+                    .withoutRepetition();
     private static final UnaryMethod<DeleteSegmentRequest, DeleteSegmentResponse> DELETE = UnaryMethod.ofMutation(
             SegmentServiceGrpc.getDeleteSegmentMethod(),
             response -> response.getError().getReason() == ErrorReason.SEGMENT_NOT_FOUND
@@ -248,6 +262,60 @@ public final class EpochstoreClient implements AutoCloseable {
         return sendRequest(locateSegment(segmentId), FIND_OFFSET, request).thenApply(FindOffsetResponse::getOffset);
     }
 
+    /**
+     * Returns the retained bytes from the first append whose {@linkplain AppendOptions#setEventTime event time} is at or after
+     * {@code since} to the end of the last whose event time is before {@code until}. If event times are out of order, other
+     * appends can lie between these two. Use {@link Instant#MIN} and {@link Instant#MAX} for an open end.
+     */
+    public CompletableFuture<OffsetRange> findEventTimeRange(long segmentId, Instant since, Instant until) {
+        FindEventTimeRangeRequest request = FindEventTimeRangeRequest.newBuilder()
+                .setSegmentId(segmentId)
+                .setSinceMillis(clampToMillis(since))
+                .setUntilMillis(clampToMillis(until))
+                .build();
+        return sendRequest(locateSegment(segmentId), FIND_EVENT_TIME_RANGE, request)
+                .thenApply(response -> new OffsetRange(response.getStartOffset(), response.getEndOffset()));
+    }
+
+    /**
+     * Applies {@code update} at most once, or fails with {@link ErrorReason#ATTRIBUTE_MISMATCH}. Fails with
+     * {@link OutcomeUnknownException} if a reply is lost; the update can then still apply later, if its conditions hold. An
+     * update that is {@linkplain AppendOptions#setAttributeUpdate part of an append} is retried and applies exactly once.
+     */
+    public CompletableFuture<SegmentInfo> updateAttributes(long segmentId, AttributeUpdate update) {
+        UpdateAttributesRequest request = UpdateAttributesRequest.newBuilder()
+                .setSegmentId(segmentId)
+                .setChanges(update.toMessage())
+                .build();
+        return requestSegment(locateSegment(segmentId), UPDATE_ATTRIBUTES, request);
+    }
+
+    /** Returns the value of one attribute. */
+    public CompletableFuture<Optional<ByteString>> getAttribute(long segmentId, long namespace, long index) {
+        return scanAttributes(segmentId, namespace, index, index, 1)
+                .thenApply(found -> found.stream().findFirst().map(Attribute::value));
+    }
+
+    /** Returns the attribute with the highest index that is at most {@code index}. */
+    public CompletableFuture<Optional<Attribute>> findFloorAttribute(long segmentId, long namespace, long index) {
+        return scanAttributes(segmentId, namespace, Long.MIN_VALUE, index, 1)
+                .thenApply(found -> found.stream().findFirst());
+    }
+
+    /** Returns up to {@code limit} attributes, at most 256, from {@code lastIndex} down to {@code firstIndex}, both inclusive. */
+    public CompletableFuture<List<Attribute>> scanAttributes(
+            long segmentId, long namespace, long firstIndex, long lastIndex, int limit) {
+        ScanAttributesRequest request = ScanAttributesRequest.newBuilder()
+                .setSegmentId(segmentId)
+                .setInterval(AttributeUpdate.createInterval(namespace, firstIndex, lastIndex))
+                .setLimit(limit)
+                .build();
+        return sendRequest(locateSegment(segmentId), SCAN_ATTRIBUTES, request)
+                .thenApply(response -> response.getEntriesList().stream()
+                        .map(entry -> new Attribute(entry.getIndex(), entry.getValue()))
+                        .toList());
+    }
+
     /** Opens a writer with a new random id. */
     public CompletableFuture<SegmentWriter> openWriter(long segmentId) {
         return startWriter(segmentId, loop.createUuid(), /* idExposed= */ false, OptionalLong.empty());
@@ -370,6 +438,11 @@ public final class EpochstoreClient implements AutoCloseable {
     @VisibleForTesting
     AppendPipeline getAppendPipeline() {
         return appendPipeline;
+    }
+
+    private static long clampToMillis(Instant time) {
+        return Comparators.min(Comparators.max(time, Instant.EPOCH), Instant.ofEpochMilli(Long.MAX_VALUE))
+                .toEpochMilli();
     }
 
     private Supplier<Destination> locateSegment(long segmentId) {

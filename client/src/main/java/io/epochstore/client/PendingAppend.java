@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.protocol.v1.AppendAnnotation;
 import java.util.concurrent.CompletableFuture;
 
 /** An append from its submission to its result. Confined to the event loop once it is submitted. */
@@ -10,7 +11,13 @@ final class PendingAppend {
     final WriterSession writer;
     final long sequence;
     final long expectedOffset;
+
+    /** Empty unless the append has an event time or attributes. */
+    final AppendAnnotation annotation;
+
+    /** The size of the payload and the annotation. */
     final int sizeBytes;
+
     final int crc32c;
     final CompletableFuture<AppendResult> result;
 
@@ -30,6 +37,7 @@ final class PendingAppend {
             WriterSession writer,
             long sequence,
             long expectedOffset,
+            AppendAnnotation annotation,
             ByteString payload,
             int crc32c,
             CompletableFuture<AppendResult> result) {
@@ -37,14 +45,15 @@ final class PendingAppend {
         this.sequence = sequence;
         this.expectedOffset = expectedOffset;
         this.payload = payload;
-        this.sizeBytes = payload.size();
+        this.annotation = annotation;
+        this.sizeBytes = payload.size() + annotation.getSerializedSize();
         this.crc32c = crc32c;
         this.result = result;
     }
 
     /** Returns a copy that takes over this append. A queue that holds the original treats that one as resolved. */
     PendingAppend withdrawFromQueue() {
-        var copy = new PendingAppend(writer, sequence, expectedOffset, payload, crc32c, result);
+        var copy = new PendingAppend(writer, sequence, expectedOffset, annotation, payload, crc32c, result);
         copy.ambiguousAttemptCount = ambiguousAttemptCount;
         copy.timeoutStarted = timeoutStarted;
         copy.timeoutStartNanos = timeoutStartNanos;

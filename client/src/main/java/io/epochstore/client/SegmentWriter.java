@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.epochstore.client.frame.PayloadParts;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.AppendAnnotation;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.lang.ref.Reference;
 import java.util.Iterator;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * segment therefore always holds a prefix of the writer's appends. To continue, open the writer id again.
  */
 public final class SegmentWriter implements AutoCloseable {
+    private static final AppendAnnotation NO_ANNOTATION = AppendAnnotation.getDefaultInstance();
+
     private final AppendPipeline pipeline;
     private final WriterSession session;
     private final WriterRemoval removal;
@@ -106,7 +109,7 @@ public final class SegmentWriter implements AutoCloseable {
      * @throws IllegalStateException if the writer is closed
      */
     public CompletableFuture<AppendResult> append(ByteString payload) {
-        return reserveAndSubmit(payload, PendingAppend.ANY_OFFSET);
+        return reserveAndSubmit(payload, PendingAppend.ANY_OFFSET, NO_ANNOTATION);
     }
 
     /**
@@ -114,11 +117,12 @@ public final class SegmentWriter implements AutoCloseable {
      * Otherwise the append, and with it the writer, fails with {@link ErrorReason#OFFSET_MISMATCH}.
      */
     public CompletableFuture<AppendResult> appendAt(long expectedOffset, ByteString payload) {
-        if (expectedOffset < 0) {
-            throw new RequestRefusedException(
-                    ErrorReason.INVALID_ARGUMENT, "expectedOffset %s is negative".formatted(expectedOffset));
-        }
-        return reserveAndSubmit(payload, expectedOffset);
+        return append(payload, new AppendOptions().setExpectedOffset(expectedOffset));
+    }
+
+    /** Appends as {@link #append(ByteString)} does, with an event time, an attribute update or an expected offset. */
+    public CompletableFuture<AppendResult> append(ByteString payload, AppendOptions options) {
+        return reserveAndSubmit(payload, options.getExpectedOffset(), options.toAnnotation());
     }
 
     /**
@@ -128,7 +132,7 @@ public final class SegmentWriter implements AutoCloseable {
     public Optional<CompletableFuture<AppendResult>> tryAppend(ByteString payload) {
         validatePayload(payload);
         if (pipeline.getBuffer().tryReserve(session.bufferAccount, payload.size())) {
-            return Optional.of(submitReserved(payload, PendingAppend.ANY_OFFSET));
+            return Optional.of(submitReserved(payload, PendingAppend.ANY_OFFSET, NO_ANNOTATION));
         }
         return pipeline.getBuffer().isClosed()
                 ? Optional.of(failAdmission())
@@ -211,29 +215,33 @@ public final class SegmentWriter implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<AppendResult> reserveAndSubmit(ByteString payload, long expectedOffset) {
+    private CompletableFuture<AppendResult> reserveAndSubmit(
+            ByteString payload, long expectedOffset, AppendAnnotation annotation) {
         validatePayload(payload);
-        if (pipeline.getBuffer().tryReserve(session.bufferAccount, payload.size())) {
-            return submitReserved(payload, expectedOffset);
+        int sizeBytes = payload.size() + annotation.getSerializedSize();
+        if (pipeline.getBuffer().tryReserve(session.bufferAccount, sizeBytes)) {
+            return submitReserved(payload, expectedOffset, annotation);
         }
         EpochstoreException rejection = getRejection();
         if (rejection != null) {
             return CompletableFuture.failedFuture(rejection);
         }
-        return pipeline.reserveMemory(session.bufferAccount, payload.size())
-                ? submitReserved(payload, expectedOffset)
+        return pipeline.reserveMemory(session.bufferAccount, sizeBytes)
+                ? submitReserved(payload, expectedOffset, annotation)
                 : failAdmission();
     }
 
-    private CompletableFuture<AppendResult> submitReserved(ByteString payload, long expectedOffset) {
+    private CompletableFuture<AppendResult> submitReserved(
+            ByteString payload, long expectedOffset, AppendAnnotation annotation) {
         int crc32c = PayloadParts.computeCrc32c(payload);
         synchronized (this) {
             if (closed || admissionFailure != null || session.getFailure() != null) {
-                pipeline.getBuffer().release(session.bufferAccount, payload.size());
+                pipeline.getBuffer().release(session.bufferAccount, payload.size() + annotation.getSerializedSize());
                 return CompletableFuture.failedFuture(requireNonNull(getRejection()));
             }
             var result = new CallbackFuture<AppendResult>(pipeline.getLoop().getCallbacks());
-            pipeline.submitAppend(new PendingAppend(session, nextSequence++, expectedOffset, payload, crc32c, result));
+            pipeline.submitAppend(
+                    new PendingAppend(session, nextSequence++, expectedOffset, annotation, payload, crc32c, result));
             lastResult = result;
             return result;
         }

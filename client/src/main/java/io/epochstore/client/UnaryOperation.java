@@ -57,7 +57,12 @@ final class UnaryOperation<Q, R> extends RoutedOperation {
 
     @Override
     void startAttempt(String address) {
-        attempt = new Attempt(address);
+        if (possiblyApplied && !method.repeatable()) {
+            fail(new UnavailableException("%s got no reply, and a retry could apply it twice"
+                    .formatted(method.descriptor().getBareMethodName())));
+        } else {
+            attempt = new Attempt(address);
+        }
     }
 
     @Override

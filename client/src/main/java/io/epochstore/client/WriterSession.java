@@ -362,7 +362,7 @@ final class WriterSession {
     }
 
     private void resolveAppend(PendingAppend append, Runnable completion) {
-        pipeline.getBuffer().release(bufferAccount, append.payload.size());
+        pipeline.getBuffer().release(bufferAccount, append.sizeBytes);
         append.payload = ByteString.EMPTY;
         pipeline.getLoop().getCallbacks().queueCallback(completion);
         resolvedSequence.advanceTo(append.sequence);

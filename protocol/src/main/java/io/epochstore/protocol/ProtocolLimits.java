@@ -22,6 +22,9 @@ public final class ProtocolLimits {
     /** The maximum size of a request that has no batch. */
     public static final int MAX_SIMPLE_REQUEST_BYTES = 16 << 10;
 
+    /** The maximum encoded size of the annotations of one append request. */
+    public static final int MAX_ANNOTATION_BYTES = 256 << 10;
+
     /** The maximum number of items in one batch. */
     public static final int MAX_BATCH_ITEMS = 8192;
 

@@ -56,7 +56,16 @@ public record MessageCodec<Q, R>(
     private static int computeBodyBytes(AppendRequest request) {
         return Integer.BYTES
                 + request.getAppendsCount() * (Long.BYTES + FrameFormat.APPEND_RECORD_BYTES)
-                + request.getPayload().size();
+                + request.getPayload().size()
+                + createTrailer(request).getSerializedSize();
+    }
+
+    private static AppendRequest createTrailer(AppendRequest request) {
+        return request.getAnnotationsCount() == 0
+                ? AppendRequest.getDefaultInstance()
+                : AppendRequest.newBuilder()
+                        .addAllAnnotations(request.getAnnotationsList())
+                        .build();
     }
 
     private static ByteBuf encodeAppends(AppendRequest request, ByteBufAllocator allocator) {
@@ -77,7 +86,7 @@ public record MessageCodec<Q, R>(
                     .writeIntLE(append.getCrc32C());
         }
         PayloadParts.forEachPart(request.getPayload(), frame::writeBytes);
-        return frame;
+        return frame.writeBytes(createTrailer(request).toByteArray());
     }
 
     private static AppendResponse decodeReplies(ByteBuf body) {

@@ -2,6 +2,7 @@ package io.epochstore.server.rpc;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.server.host.RequestException;
@@ -25,6 +26,12 @@ final class QueryLimiter {
     /** Starts {@code query}, whose result has up to {@code segmentCount} segments, or throws {@code OVERLOADED}. */
     static <T> CompletableFuture<T> startQuery(int segmentCount, Supplier<CompletableFuture<T>> query) {
         return startQuery(CallControl.getCurrent().getMemory(), segmentCount, query);
+    }
+
+    /** Starts a scan of up to {@code limit} attributes like {@link #startQuery}. The container refuses an invalid limit. */
+    static <T> CompletableFuture<T> startAttributeScan(int limit, Supplier<CompletableFuture<T>> query) {
+        int resultsPerAttribute = 1 + Limits.MAX_ATTRIBUTE_VALUE_BYTES / RESULT_BYTES;
+        return startQuery(resultsPerAttribute * Math.clamp(limit, 1, Limits.MAX_ATTRIBUTE_PAGE_SIZE), query);
     }
 
     /**

@@ -16,6 +16,8 @@ import io.epochstore.protocol.v1.DeleteSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentResponse;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.FindEventTimeRangeRequest;
+import io.epochstore.protocol.v1.FindEventTimeRangeResponse;
 import io.epochstore.protocol.v1.FindOffsetRequest;
 import io.epochstore.protocol.v1.FindOffsetResponse;
 import io.epochstore.protocol.v1.GetSegmentInfoRequest;
@@ -28,12 +30,15 @@ import io.epochstore.protocol.v1.PingResponse;
 import io.epochstore.protocol.v1.RemoveWriterRequest;
 import io.epochstore.protocol.v1.RemoveWriterResponse;
 import io.epochstore.protocol.v1.RetentionLimits;
+import io.epochstore.protocol.v1.ScanAttributesRequest;
+import io.epochstore.protocol.v1.ScanAttributesResponse;
 import io.epochstore.protocol.v1.SealSegmentRequest;
 import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.protocol.v1.SegmentResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SetRetentionRequest;
 import io.epochstore.protocol.v1.TruncateSegmentRequest;
+import io.epochstore.protocol.v1.UpdateAttributesRequest;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.listener.CallControl;
@@ -42,6 +47,7 @@ import io.epochstore.server.listener.ServiceDefinitions;
 import io.epochstore.server.memory.AppendWindow;
 import io.epochstore.server.rpc.append.AppendMethod;
 import io.epochstore.server.rpc.append.OpenWriterCall;
+import io.epochstore.server.rpc.call.AttributeMessages;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.read.ReadMethods;
@@ -177,6 +183,50 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                         1, () -> container.findOffset(request.getSegmentId(), request.getTimeMillis())),
                 offset -> FindOffsetResponse.newBuilder().setOffset(offset).build(),
                 error -> FindOffsetResponse.newBuilder().setError(error).build(),
+                responses);
+    }
+
+    @Override
+    public void findEventTimeRange(
+            FindEventTimeRangeRequest request, StreamObserver<FindEventTimeRangeResponse> responses) {
+        serveUnaryCall(
+                getContainerOfSegment(request.getSegmentId()),
+                container -> QueryLimiter.startQuery(
+                        1,
+                        () -> container.findEventTimeRange(
+                                request.getSegmentId(), request.getSinceMillis(), request.getUntilMillis())),
+                range -> FindEventTimeRangeResponse.newBuilder()
+                        .setStartOffset(range.startOffset())
+                        .setEndOffset(range.endOffset())
+                        .build(),
+                error -> FindEventTimeRangeResponse.newBuilder().setError(error).build(),
+                responses);
+    }
+
+    @Override
+    public void updateAttributes(UpdateAttributesRequest request, StreamObserver<SegmentResponse> responses) {
+        respondWithSegment(
+                getContainerOfSegment(request.getSegmentId()),
+                container -> container.updateAttributes(
+                        request.getSegmentId(), AttributeMessages.toUpdate(request.getChanges())),
+                responses);
+    }
+
+    @Override
+    public void scanAttributes(ScanAttributesRequest request, StreamObserver<ScanAttributesResponse> responses) {
+        serveUnaryCall(
+                getContainerOfSegment(request.getSegmentId()),
+                container -> QueryLimiter.startAttributeScan(
+                        request.getLimit(),
+                        () -> container.scanAttributes(
+                                request.getSegmentId(),
+                                AttributeMessages.toRange(request.getInterval()),
+                                request.getLimit())),
+                scan -> ScanAttributesResponse.newBuilder()
+                        .addAllEntries(Lists.transform(scan.attributes(), AttributeMessages::toEntry))
+                        .setSegment(toDescription(scan.segment()))
+                        .build(),
+                error -> ScanAttributesResponse.newBuilder().setError(error).build(),
                 responses);
     }
 

@@ -55,9 +55,11 @@ public final class EventTimeIndex {
 
     /** Implements {@link io.epochstore.core.api.SegmentStore#findEventTimeRange}. Blocks. */
     public static OffsetRange findRange(Snapshot snapshot, SegmentState segment, long sinceMillis, long untilMillis) {
-        long maxTimeMillis = findFloor(snapshot, segment, STATE_KEY.toRange())
-                .orElse(INITIAL_STATE)
-                .getLong(0);
+        Optional<AttributeValue> state = findFloor(snapshot, segment, STATE_KEY.toRange());
+        if (state.isEmpty() && segment.getLength() > 0) {
+            throw Rejections.newInvalidArgument("no append of the segment has an event time");
+        }
+        long maxTimeMillis = state.orElse(INITIAL_STATE).getLong(0);
         long startOffset = sinceMillis > maxTimeMillis
                 ? segment.getLength()
                 : findOffset(snapshot, segment, STARTS_NAMESPACE, sinceMillis);

@@ -6,12 +6,14 @@ import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.AppendResults;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.AppendAnnotation;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.listener.CallAccess;
 import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.memory.AppendWindow;
+import io.epochstore.server.rpc.call.AttributeMessages;
 import io.epochstore.server.rpc.call.RequestRouter;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -83,6 +85,7 @@ final class AppendStream {
         method.appendBudget().attribute(tenant, attributedBytes);
         long startNanos = router.getMetrics().getNanoTime();
         int payloadIndex = message.payloads().readerIndex();
+        int annotationIndex = 0;
         for (int index = 0; index < count; ) {
             int startIndex = index;
             int containerId = message.getContainerId(index);
@@ -96,6 +99,11 @@ final class AppendStream {
                     message.payloads(),
                     payloadIndex);
             payloadIndex += appends.getPayloadBytes();
+            while (annotationIndex < message.annotations().size()
+                    && message.annotations().get(annotationIndex).getAppendIndex() < index) {
+                AppendAnnotation annotation = message.annotations().get(annotationIndex++);
+                appends.setMetadata(annotation.getAppendIndex() - startIndex, AttributeMessages.toMetadata(annotation));
+            }
             submitBatch(
                     containerId,
                     appends,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.Parser;
@@ -11,6 +12,7 @@ import com.google.protobuf.WireFormat;
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.AppendAnnotation;
 import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
@@ -46,9 +48,14 @@ final class ReceivedAppends implements AutoCloseable {
     private static final int PAYLOAD_TAG =
             (AppendRequest.PAYLOAD_FIELD_NUMBER << TAG_TYPE_BITS) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
+    private static final int ANNOTATIONS_TAG =
+            (AppendRequest.ANNOTATIONS_FIELD_NUMBER << TAG_TYPE_BITS) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
     private final InputStream message;
     private final boolean exposesBuffers;
     private final List<AppendHeader> headers = new ArrayList<>();
+    private final List<AppendAnnotation> annotations = new ArrayList<>();
+    private long annotationBytes;
     private int appendCount;
     private int payloadBytes;
 
@@ -68,7 +75,8 @@ final class ReceivedAppends implements AutoCloseable {
         for (AppendHeader header : headers) {
             totalLength += Integer.toUnsignedLong(header.getLength());
         }
-        return AppendMessage.checkPayloadSize(totalLength, payloadBytes);
+        Status status = AppendMessage.checkPayloadSize(totalLength, payloadBytes);
+        return status.isOk() ? AppendMessage.checkAnnotations(annotations, headers.size()) : status;
     }
 
     /** Consumes a request whose framing is valid. The caller releases the payloads of the result. */
@@ -92,7 +100,7 @@ final class ReceivedAppends implements AutoCloseable {
         }
         ByteBuf payloads = allocator.buffer(payloadBytes, payloadBytes);
         readPayload(payloads, payloadBytes);
-        return new AppendMessage(requestIds.build(), records, payloads);
+        return new AppendMessage(requestIds.build(), records, payloads, annotations);
     }
 
     List<AppendHeader> getHeaders() {
@@ -147,12 +155,24 @@ final class ReceivedAppends implements AutoCloseable {
                 input.skipRawBytes(payloadBytes);
             } else if (tag == APPENDS_TAG && ++appendCount <= ProtocolLimits.MAX_BATCH_ITEMS) {
                 headers.add(input.readMessage(HEADER_PARSER, ExtensionRegistryLite.getEmptyRegistry()));
+            } else if (tag == ANNOTATIONS_TAG) {
+                readAnnotation(input);
             } else {
                 input.skipField(tag);
             }
         }
         message.reset();
         message.skipNBytes(payloadPosition);
+    }
+
+    /** Checks the size first, because the parsed messages are many times larger. */
+    private void readAnnotation(CodedInputStream input) throws IOException {
+        int sizeBytes = input.readRawVarint32();
+        annotationBytes += 1 + CodedOutputStream.computeUInt32SizeNoTag(sizeBytes) + Integer.toUnsignedLong(sizeBytes);
+        if (annotationBytes > ProtocolLimits.MAX_ANNOTATION_BYTES) {
+            throw new IOException("the annotations exceed " + ProtocolLimits.MAX_ANNOTATION_BYTES + " bytes");
+        }
+        annotations.add(AppendAnnotation.parseFrom(input.readRawBytes(sizeBytes)));
     }
 
     private static final class RequestMarshaller implements MethodDescriptor.Marshaller<ReceivedAppends> {
