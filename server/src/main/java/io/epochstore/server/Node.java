@@ -10,6 +10,7 @@ import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.assignment.CuratorSession;
+import io.epochstore.server.listener.ExtensionProtocol;
 import io.epochstore.server.listener.RpcServer;
 import io.epochstore.server.monitoring.HttpListener;
 import io.epochstore.server.monitoring.MonitoringEndpoints;
@@ -19,6 +20,8 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -38,6 +41,7 @@ public final class Node implements AutoCloseable {
     private final MonitoringEndpoints monitoring;
     private final Member self;
     private final NodeAssembly assembly;
+    private final Optional<ExtensionProtocol> extension;
     private final CompletableFuture<Void> warmUp;
 
     /** Guarded by this. */
@@ -76,6 +80,11 @@ public final class Node implements AutoCloseable {
                 self, httpListener.getUrl(self.getClientAddress()), cluster, config.containerConfig(), platform);
         assembly.getClientActivity().setCredentials(config.security().summarizeCredentials());
         this.monitoring = new MonitoringEndpoints(assembly.createMonitoredNode(eventLoops), registry);
+        this.extension = ServiceLoader.load(ExtensionProvider.class)
+                .findFirst()
+                .map(provider -> provider.startProtocol(
+                        assembly.getExtensionServices(platform, config.limits().heapBytes())));
+        extension.ifPresent(server::setExtension);
         assembly.addReadinessListener(server::setServing);
     }
 
@@ -153,6 +162,7 @@ public final class Node implements AutoCloseable {
         assembly.stopServing();
         agentThread.shutdownNow();
         server.close();
+        extension.ifPresent(ExtensionProtocol::close);
         httpListener.close();
         assembly.getCoordinator().close();
         eventLoops.close();

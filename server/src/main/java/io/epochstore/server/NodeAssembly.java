@@ -37,6 +37,7 @@ import io.epochstore.server.rpc.ReadComparison;
 import io.epochstore.server.rpc.RetentionBarrier;
 import io.epochstore.server.rpc.RoutingService;
 import io.epochstore.server.rpc.SegmentService;
+import io.epochstore.server.rpc.append.AppendMethod;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.forward.CallForwarder;
 import io.epochstore.server.storehealth.StoreMonitor;
@@ -73,6 +74,7 @@ public final class NodeAssembly {
     private final RoutingService routingService;
     private final List<BindableService> services;
     private final List<FrameMethod> frameMethods;
+    private final AppendMethod appendMethod;
     private final ClientActivity clientActivity = new ClientActivity();
 
     /** Creates a stopped node, which reports {@code statusUrl} as the address of its status page. */
@@ -134,6 +136,7 @@ public final class NodeAssembly {
                 scheduler,
                 clientActivity::recordDirectAppend);
         this.frameMethods = segmentService.getFrameMethods();
+        this.appendMethod = segmentService.getAppendMethod();
         this.services = List.of(
                 forwarder.enableForwarding(
                         () -> ServerInterceptors.intercept(segmentService, new DirectCallRecorder(clientActivity))),
@@ -213,6 +216,10 @@ public final class NodeAssembly {
         agent.close();
         retentionPause.close();
         host.close();
+    }
+
+    ExtensionProvider.NodeServices getExtensionServices(NodePlatform platform, long heapBytes) {
+        return new ExtensionProvider.NodeServices(clusterId, context, platform, appendMethod, heapBytes);
     }
 
     MonitoredNode createMonitoredNode(EventLoopPool eventLoops) {

@@ -6,7 +6,9 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.net.SocketAddress;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,18 +26,21 @@ final class AccessRefusals {
 
     /** Records the refusal of {@code call}, and returns its status. */
     StatusException recordRefusal(SegmentGateway.CallStart call, String reason) {
-        String description = UserText.sanitizeText(reason);
+        recordRefusal(call.method().getFullMethodName(), call.remoteAddress(), reason);
+        return code.toStatus().withDescription(UserText.sanitizeText(reason)).asException();
+    }
+
+    void recordRefusal(String methodName, @Nullable SocketAddress remoteAddress, String reason) {
         refusalCount.increment();
         if (logLimiter.tryAcquire()) {
             LOG.warn(
                     "Refused the credentials of {} from {} with {}: {}; {} such refusals so far",
-                    call.method().getFullMethodName(),
-                    call.remoteAddress(),
+                    methodName,
+                    remoteAddress,
                     code,
-                    description,
+                    UserText.sanitizeText(reason),
                     refusalCount.sum());
         }
-        return code.toStatus().withDescription(description).asException();
     }
 
     void registerMetrics(MeterRegistry registry) {

@@ -29,10 +29,11 @@ import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Terminates TLS, and gives a connection to gRPC or to the frame transport, according to ALPN or its first byte. Thread-safe. */
+/** Terminates TLS, and gives a connection to gRPC, the frame transport or an extension, according to ALPN or its first byte. Thread-safe. */
 final class ListenerProtocols {
     private static final Logger LOG = LoggerFactory.getLogger(ListenerProtocols.class);
 
@@ -43,10 +44,12 @@ final class ListenerProtocols {
     private static final int TLS_WRAP_BYTES = 128 << 10;
 
     private final Optional<SslContext> tlsContext;
+    private final ListenerSecurity security;
     private final SegmentGateway gateway;
     private final List<FrameMethod> frameMethods;
     private final EventLoopPool eventLoops;
     private final LogRateLimiter logLimiter = new LogRateLimiter(System::nanoTime);
+    private volatile @Nullable ExtensionProtocol extension;
 
     ListenerProtocols(
             ListenerSecurity security,
@@ -54,9 +57,14 @@ final class ListenerProtocols {
             List<FrameMethod> frameMethods,
             EventLoopPool eventLoops) {
         this.tlsContext = security.getIdentity().map(ListenerProtocols::createTlsContext);
+        this.security = security;
         this.gateway = gateway;
         this.frameMethods = frameMethods;
         this.eventLoops = eventLoops;
+    }
+
+    void setExtension(ExtensionProtocol protocol) {
+        extension = protocol;
     }
 
     /** Withholds gRPC's initializer, the last handler of a channel that is being registered, until the protocol is known. */
@@ -113,7 +121,9 @@ final class ListenerProtocols {
         public void userEventTriggered(ChannelHandlerContext context, Object event) {
             if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
                 String protocol = context.pipeline().get(SslHandler.class).applicationProtocol();
-                selectProtocol(context, FrameFormat.APPLICATION_PROTOCOL.equals(protocol));
+                if (protocol != null || !trySelectExtension(context)) {
+                    selectProtocol(context, FrameFormat.APPLICATION_PROTOCOL.equals(protocol));
+                }
             } else {
                 context.fireUserEventTriggered(event);
             }
@@ -122,7 +132,10 @@ final class ListenerProtocols {
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             ByteBuf input = (ByteBuf) message;
-            selectProtocol(context, input.getByte(input.readerIndex()) == FrameFormat.PREFACE.byteAt(0));
+            int firstByte = input.getUnsignedByte(input.readerIndex());
+            if (firstByte > 1 || !trySelectExtension(context)) {
+                selectProtocol(context, firstByte == FrameFormat.PREFACE.byteAt(0));
+            }
             context.fireChannelRead(input);
         }
 
@@ -140,6 +153,16 @@ final class ListenerProtocols {
         @Override
         public void handlerRemoved(ChannelHandlerContext context) {
             timeout.cancel();
+        }
+
+        private boolean trySelectExtension(ChannelHandlerContext context) {
+            ExtensionProtocol protocol = extension;
+            if (protocol != null) {
+                context.pipeline()
+                        .addLast(protocol.createHandler(new ExtensionConnection(context.channel(), security, gateway)))
+                        .remove(this);
+            }
+            return protocol != null;
         }
 
         private void selectProtocol(ChannelHandlerContext context, boolean usesFrames) {

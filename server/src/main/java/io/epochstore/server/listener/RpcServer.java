@@ -46,6 +46,7 @@ public final class RpcServer implements AutoCloseable {
     private final HealthStatusManager health = new HealthStatusManager();
     private final List<FrameMethod> frameMethods = new CopyOnWriteArrayList<>();
     private final SegmentGateway gateway;
+    private final ListenerProtocols protocols;
     private final InetSocketAddress address;
     private final Server server;
     private boolean listening;
@@ -63,7 +64,7 @@ public final class RpcServer implements AutoCloseable {
                 clusterId,
                 ListenerBudgets.create(
                         MemoryPool.ofAllocator(limits.poolBytes(), allocator), limits.heapBytes(), System::nanoTime));
-        var protocols = new ListenerProtocols(security, gateway, frameMethods, eventLoops);
+        this.protocols = new ListenerProtocols(security, gateway, frameMethods, eventLoops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address, MeteringNegotiator.createCredentials())
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)
@@ -100,6 +101,11 @@ public final class RpcServer implements AutoCloseable {
         }
         startListening();
         return server.getPort();
+    }
+
+    /** Call it before {@link #startServices}. */
+    public void setExtension(ExtensionProtocol extension) {
+        protocols.setExtension(extension);
     }
 
     public void startServices(List<BindableService> services, List<FrameMethod> methods) {

@@ -94,6 +94,14 @@ public final class SegmentGateway {
         return budgets;
     }
 
+    AccessRefusals getUnauthenticatedCalls() {
+        return unauthenticatedCalls;
+    }
+
+    AccessRefusals getDeniedCalls() {
+        return deniedCalls;
+    }
+
     void registerMetrics(MeterRegistry registry) {
         budgets.registerMetrics(registry);
         unauthenticatedCalls.registerMetrics(registry);

@@ -66,6 +66,7 @@ import java.util.function.Function;
 public final class SegmentService implements SegmentServiceGrpc.AsyncService, BindableService {
 
     private final RequestRouter router;
+    private final AppendMethod append;
     private final List<FrameMethod> frameMethods;
 
     /** The methods that carry segment data, which replace the generated ones. */
@@ -80,7 +81,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
             Scheduler scheduler,
             Runnable directAppendListener) {
         this.router = router;
-        var append = new AppendMethod(
+        this.append = new AppendMethod(
                 router,
                 appendBudget,
                 new AppendWindow(appendBudget, router.getMetrics()::getNanoTime, scheduler.newSerialExecutor()),
@@ -93,6 +94,10 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                 .addAll(reads.createDefinitions())
                 .build();
         this.frameMethods = List.of(append.createFrameMethod(), reads.createFrameMethod());
+    }
+
+    public AppendMethod getAppendMethod() {
+        return append;
     }
 
     public List<FrameMethod> getFrameMethods() {

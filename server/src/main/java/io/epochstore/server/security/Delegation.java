@@ -19,6 +19,12 @@ import java.util.stream.Stream;
  * where it would ignore another header and apply the rights of the forwarding node.
  */
 public record Delegation(String principal, Limit limit) {
+    /** The principal of a node that acts for itself. No grant can name it, so no client's call is forwarded with it. */
+    public static final String NODE_PRINCIPAL = "";
+
+    /** What {@link #NODE_PRINCIPAL} administers: the partitions and the catalog of Kafka topics. */
+    public static final NameScope NODE_SCOPE = new NameScope(List.of("kafka/", "kafka-internal/"));
+
     private static final String SCHEME_PREFIX = "Forwarded ";
     private static final String DIGEST_SCHEME_PREFIX = "Forwarded-Digest ";
 

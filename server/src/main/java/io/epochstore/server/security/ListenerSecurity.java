@@ -80,7 +80,7 @@ public final class ListenerSecurity {
     public Optional<Caller> authenticateDelegation(@Nullable SSLSession session, Delegation delegation) {
         return authenticateCaller(session, null)
                 .filter(relay -> relay.hasClusterPermission(Permission.COORDINATE))
-                .map(_ -> identity == null ? Caller.UNRESTRICTED : getCaller(delegation.principal()))
+                .map(_ -> identity == null ? Caller.UNRESTRICTED : getDelegator(delegation))
                 .map(caller -> caller.restrictToScope(delegation.limit()));
     }
 
@@ -99,6 +99,16 @@ public final class ListenerSecurity {
         credentials.forEach(text -> summary.set(
                 Math.floorMod(Hashing.sha256().hashUnencodedChars(text).asInt(), SUMMARY_BIT_COUNT)));
         return summary;
+    }
+
+    private Caller getDelegator(Delegation delegation) {
+        return delegation.principal().equals(Delegation.NODE_PRINCIPAL)
+                ? new Caller(
+                        Delegation.NODE_PRINCIPAL,
+                        Delegation.NODE_SCOPE.prefixes().stream()
+                                .map(prefix -> new Grant(Delegation.NODE_PRINCIPAL, Grant.Role.ADMIN, prefix))
+                                .toList())
+                : getCaller(delegation.principal());
     }
 
     private Caller getCaller(String principal) {
