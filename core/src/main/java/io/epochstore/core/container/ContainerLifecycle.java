@@ -458,6 +458,7 @@ final class ContainerLifecycle {
                 claim.journal(),
                 executor,
                 node.allocator(),
+                node.chunkEncoder(),
                 cause -> executor.execute(() -> onEpochFailure(scope, cause)));
         var newOwner = new EpochOwner(node, scope, context, claim, instance);
         owner = newOwner;

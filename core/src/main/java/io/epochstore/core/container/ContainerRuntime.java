@@ -11,6 +11,7 @@ import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.MemoryPool.Priority;
 import io.epochstore.core.api.TakeoverUsage;
+import io.epochstore.core.format.chunk.SegmentChunkEncoder;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
@@ -92,6 +93,12 @@ public final class ContainerRuntime implements ContainerFactory {
                 new ReadResources(memoryPool.createBudget(memory.readBytes(), Priority.NORMAL), config.read()),
                 compactionMemory,
                 new DirectChunkPolicy(config.checkpoint().segmentChunkBytes()),
+                new SegmentChunkEncoder(
+                        config.segmentChunks(),
+                        config.compaction().smallChunkBytes(),
+                        allocator,
+                        memoryPool,
+                        memory.compactionBytes()),
                 new BlockCache(memory.blockCacheBytes()),
                 new RowCacheBudget(memory.rowCacheBytes()),
                 MemoryBudget.createStandalone(memory.tableWriteBytes()),

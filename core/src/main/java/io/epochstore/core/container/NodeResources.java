@@ -1,6 +1,7 @@
 package io.epochstore.core.container;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.format.chunk.SegmentChunkEncoder;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.maintenance.compaction.CompactionMemory;
@@ -35,6 +36,7 @@ record NodeResources(
         ReadResources reads,
         CompactionMemory compactionMemory,
         DirectChunkPolicy directChunks,
+        SegmentChunkEncoder chunkEncoder,
         BlockCache blockCache,
         RowCacheBudget rowCacheBudget,
         MemoryBudget tableWriteBudget,

@@ -1,6 +1,7 @@
 package io.epochstore.core.maintenance.job;
 
 import com.google.common.collect.Lists;
+import io.epochstore.core.format.chunk.SegmentChunkEncoder;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.state.epoch.DamageRegistry;
 import io.epochstore.core.state.epoch.EpochContext;
@@ -20,11 +21,15 @@ import java.util.function.Function;
  * @param environment its scheduler is cancelled when the epoch ends
  */
 public record MaintenanceContext(
-        MaintenanceHost host, ContainerStore store, DamageRegistry damage, Environment environment) {
+        MaintenanceHost host,
+        ContainerStore store,
+        DamageRegistry damage,
+        Environment environment,
+        SegmentChunkEncoder chunkEncoder) {
     private static final int MAX_CONCURRENT_LOOKUPS = 16;
 
     public MaintenanceContext(MaintenanceHost host, EpochContext epoch) {
-        this(host, epoch.store(), epoch.damage(), epoch.environment());
+        this(host, epoch.store(), epoch.damage(), epoch.environment(), epoch.chunkEncoder());
     }
 
     public Scheduler getScheduler() {

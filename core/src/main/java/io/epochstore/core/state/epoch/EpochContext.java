@@ -2,6 +2,7 @@ package io.epochstore.core.state.epoch;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.format.chunk.SegmentChunkEncoder;
 import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -40,6 +41,7 @@ public record EpochContext(
         JournalWriter journal,
         SerialExecutor executor,
         ByteBufAllocator allocator,
+        SegmentChunkEncoder chunkEncoder,
         Consumer<Throwable> failureHandler) {
     /** How often work that waits for a damaged object looks at {@link #damage}. */
     public static final Duration DAMAGE_POLL_INTERVAL = Duration.ofMillis(500);
