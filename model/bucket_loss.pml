@@ -5,7 +5,7 @@
  *   UNSAFE_IDENTITY_REPLACES_JOURNAL  both sides read a bucket's identity after its answer, and nothing is confirmed
  *   UNSAFE_CONFIRM_BEFORE_PUT         an earlier proof of ownership, however recent, replaces the confirmation
  *   UNSAFE_FIRST_SLOT_LOST_TOO        the store loses the next epoch's record and its journal slot 1
- * Code: owner is EpochLog and LogConfirmer; contender is EpochRecovery and LogQuorum; audit is KeyClassifier. */
+ * Code: owner is EpochLog and CommitProtocol; contender is EpochRecovery and LogQuorum; audit is KeyClassifier. */
 
 #ifndef LOG_WRITES
 #define LOG_WRITES 1

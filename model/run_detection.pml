@@ -1,7 +1,7 @@
 /* A serial owner commits slots, and the store then loses any of them. A contender that takes a lost slot for the end misses at
  * most DISTANCE committed slots of a log with one copy, or DISTANCE + 1 of a journal, none of which has survived.
  * Each MUTANT_* flag removes one rule of docs/takeover.md, and must violate the assertion.
- * Code: the owner is LogConfirmer or JournalProgress; the contender is EpochRecovery. */
+ * Code: the owner is CommitProtocol or JournalProgress; the contender is EpochRecovery. */
 
 #define SLOTS 12
 #define DISTANCE 3

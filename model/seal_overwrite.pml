@@ -6,7 +6,7 @@
  *   UNSAFE_PROBE_NEXT_EPOCH    the owner reads the next epoch's record instead of a fence
  *   UNSAFE_TWO_FENCES_LOST     the store loses a second fence
  *   UNSAFE_LOST_FENCE_AND_REPLACED_COPIES   one of three log buckets loses its fence, and seals then replace two copies
- * Code: owner is EpochLog, LogConfirmer and JournalWriter; contender is EpochRecovery. */
+ * Code: owner is EpochLog, CommitProtocol and JournalWriter; contender is EpochRecovery. */
 
 #define ABSENT 0
 #define DATA 1

@@ -5,6 +5,7 @@ import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.RetentionPause;
+import io.epochstore.core.witness.NodeWitness;
 import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
@@ -27,6 +28,7 @@ import io.epochstore.server.identity.IdentityGuard;
 import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.metrics.NodeMetrics;
+import io.epochstore.server.metrics.WitnessMetrics;
 import io.epochstore.server.monitoring.MonitoredNode;
 import io.epochstore.server.rpc.AdminService;
 import io.epochstore.server.rpc.ClockHistoryExchange;
@@ -64,6 +66,7 @@ public final class NodeAssembly {
 
     private final String clusterId;
     private final StoreMonitor storeMonitor;
+    private final NodeWitness witness;
     private final PeerClient peerClient;
     private final AdminService adminService;
     private final HostContext context;
@@ -87,9 +90,11 @@ public final class NodeAssembly {
         MeterRegistry registry = platform.registry();
         this.storeMonitor =
                 new StoreMonitor(cluster, platform.buckets(), platform.bucketConnector(), environment, registry);
-        var containers = new ContainerRuntime(
-                environment, storeMonitor.getBuckets(), allocator, cluster, self.getNodeId(), config);
         var coordinator = new Coordinator(platform.zooKeeper(), environment, clusterId, cluster.containerCount(), self);
+        this.witness = NodeWitness.start(coordinator.getWitnessStore(), environment);
+        new WitnessMetrics(witness).bindTo(registry);
+        var containers = new ContainerRuntime(
+                environment, storeMonitor.getBuckets(), witness, allocator, cluster, self.getNodeId(), config);
         this.retentionPause =
                 new RetentionPauseReplicator(coordinator, storeMonitor.getStore(), cluster.clusterId(), environment);
         this.peerClient = new PeerClient(platform.peerChannels(), clusterId);
@@ -216,6 +221,7 @@ public final class NodeAssembly {
         agent.close();
         retentionPause.close();
         host.close();
+        witness.close();
     }
 
     ExtensionProvider.NodeServices getExtensionServices(NodePlatform platform, long heapBytes) {

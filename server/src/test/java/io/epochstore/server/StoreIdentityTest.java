@@ -587,6 +587,7 @@ class StoreIdentityTest {
                     .compressed()
                     .forPath(path + "/assignment", builder.build().toByteArray());
             curator.delete().forPath(path + "/changes");
+            curator.delete().deletingChildrenIfNeeded().forPath(path + "/positions");
         }
     }
 

@@ -45,6 +45,23 @@ public record TakeoverHint(
         return attemptId != null;
     }
 
+    public boolean hasSameClaim(TakeoverHint other) {
+        return attemptId != null && epoch == other.epoch && attemptId.equals(other.attemptId);
+    }
+
+    /** Returns the later of this and the committed position {@code other}, with the higher offsets if both have one claim. */
+    public TakeoverHint merge(TakeoverHint other) {
+        if (hasSameClaim(other)) {
+            return new TakeoverHint(
+                    epoch,
+                    Math.max(journalOffset, other.journalOffset),
+                    Math.max(logOffset, other.logOffset),
+                    attemptId,
+                    listedEpoch);
+        }
+        return !other.isEvidence() || (isEvidence() && epoch > other.epoch) ? this : other.withListedEpoch(listedEpoch);
+    }
+
     public TakeoverHint withoutEvidence() {
         return new TakeoverHint(epoch, journalOffset, logOffset);
     }

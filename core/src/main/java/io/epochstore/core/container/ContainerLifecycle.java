@@ -17,6 +17,7 @@ import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.state.epoch.AbsenceVerifier;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.MemoryAccount;
+import io.epochstore.core.witness.ContainerWitness;
 import io.epochstore.core.write.command.Command;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Futures;
@@ -90,6 +91,7 @@ final class ContainerLifecycle {
     private final NodeResources node;
     private final int containerId;
     private final long loadBytesPerSecond;
+    private final ContainerWitness witness;
     private final SerialExecutor executor;
     private final InstanceResources instance;
 
@@ -126,6 +128,7 @@ final class ContainerLifecycle {
         this.node = node;
         this.containerId = containerId;
         this.loadBytesPerSecond = loadBytesPerSecond;
+        witness = node.witness().openContainer(containerId);
         executor = new GuardedExecutor(node.environment().scheduler().newSerialExecutor(), this::terminateAfterFailure);
         var account = new MemoryAccount(
                 node.appendMemory().getBudget(),
@@ -133,7 +136,7 @@ final class ContainerLifecycle {
                 this::isCheckpointStalled,
                 node.environment().clock());
         instance = new InstanceResources(account, new LoadCounters(), this::submitCommand, () -> retentionPaused);
-        transition = new EpochTransition(node, containerId, loadBytesPerSecond);
+        transition = new EpochTransition(node, containerId, loadBytesPerSecond, witness);
         verificationTasks = new TaskScope(node.environment().scheduler());
         takeoverAbsences = new AbsenceVerifier(
                 node.buckets(), node.environment().withScheduler(verificationTasks), _ -> absentKeysOfFailedClaim);
@@ -336,7 +339,7 @@ final class ContainerLifecycle {
 
     private void replaceTransition() {
         EpochTransition abandoned = transition;
-        transition = new EpochTransition(node, containerId, loadBytesPerSecond);
+        transition = new EpochTransition(node, containerId, loadBytesPerSecond, witness);
         abandoned.getScope().cancel();
     }
 
@@ -420,12 +423,12 @@ final class ContainerLifecycle {
         });
     }
 
-    /** A takeover can wait long for its node's budget, and the container must not report damage that has ended meanwhile. */
+    /** A takeover can wait long for its node's budget or the witness, and the container must not report damage that has ended meanwhile. */
     private void leaveDamagedWhileQueued(String key) {
         EpochTransition attempt = transition;
         executor.schedule(DAMAGED_RETRY_DELAY, () -> {
             if (phase == Phase.DAMAGED && attempt.equals(transition)) {
-                continueAfter(attempt.waitsOnlyForBudget(key).exceptionally(_ -> false), readable -> {
+                continueAfter(attempt.waitsWithoutDamage(key).exceptionally(_ -> false), readable -> {
                     if (phase != Phase.DAMAGED || !attempt.equals(transition)) {
                         return;
                     }
@@ -444,7 +447,7 @@ final class ContainerLifecycle {
         EpochScope scope = transition.getScope();
         reserveDelay = MIN_RESERVE_DELAY;
         ownerScope = scope;
-        transition = new EpochTransition(node, containerId, loadBytesPerSecond);
+        transition = new EpochTransition(node, containerId, loadBytesPerSecond, witness);
         JournalState journal = claim.state().journal();
         var context = new EpochContext(
                 scope.getEnvironment(),

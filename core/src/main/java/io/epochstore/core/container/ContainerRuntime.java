@@ -27,6 +27,8 @@ import io.epochstore.core.recovery.EpochListing;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
+import io.epochstore.core.witness.ContainerWitness;
+import io.epochstore.core.witness.Witness;
 import io.epochstore.core.write.checkpoint.DirectChunkPolicy;
 import io.epochstore.core.write.command.RowCacheBudget;
 import io.epochstore.core.write.commit.CommitSchedule;
@@ -62,6 +64,17 @@ public final class ContainerRuntime implements ContainerFactory {
         this(environment, BucketDirectory.ofSingleBucket(store), allocator, cluster, nodeId, config);
     }
 
+    /** Creates a runtime without a witness. */
+    public ContainerRuntime(
+            Environment environment,
+            BucketDirectory buckets,
+            ByteBufAllocator allocator,
+            ClusterRecord cluster,
+            String nodeId,
+            ContainerConfig config) {
+        this(environment, buckets, Witness.NONE, allocator, cluster, nodeId, config);
+    }
+
     /**
      * Creates a runtime. Makes no request.
      *
@@ -70,6 +83,7 @@ public final class ContainerRuntime implements ContainerFactory {
     public ContainerRuntime(
             Environment environment,
             BucketDirectory buckets,
+            Witness witness,
             ByteBufAllocator allocator,
             ClusterRecord cluster,
             String nodeId,
@@ -85,6 +99,7 @@ public final class ContainerRuntime implements ContainerFactory {
                 new BucketRouter(buckets, probeSessions::getSession, environment.scheduler()),
                 buckets,
                 allocator,
+                witness,
                 cluster.clusterId(),
                 nodeId,
                 config,
@@ -136,7 +151,7 @@ public final class ContainerRuntime implements ContainerFactory {
     }
 
     EpochScope createScope(int containerId) {
-        return new EpochScope(node, containerId, /* loadBytesPerSecond= */ 0);
+        return new EpochScope(node, containerId, /* loadBytesPerSecond= */ 0, ContainerWitness.NONE);
     }
 
     @Override

@@ -32,6 +32,7 @@ import io.epochstore.core.write.command.CommandProcessor;
 import io.epochstore.core.write.command.NameVersions;
 import io.epochstore.core.write.commit.CommitClock;
 import io.epochstore.core.write.commit.CommitListener;
+import io.epochstore.core.write.commit.CommitProtocol;
 import io.epochstore.core.write.commit.CommitSettings;
 import io.epochstore.core.write.commit.GroupCommit;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -102,12 +103,21 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         confirmer = new OwnershipConfirmer(context);
         readers = new SegmentReaders(context, state, node.reads(), load.readBytes());
         nameVersions = new NameVersions(recovered.logStart(), recovered.getLogHeaders(), claim.minimumNameVersions());
+        versions = new VersionSet(context, scope.getTableStore(), state, recovered.journal(), this::onNewVersion);
+        var protocol = new CommitProtocol(context, attemptId, scope.getWitness(), versions::commitLog);
         log = new GroupCommit(
-                context, config.commit(), node.commitSchedule(), commitClock, state, account, confirmer, this);
+                context,
+                config.commit(),
+                node.commitSchedule(),
+                commitClock,
+                state,
+                account,
+                confirmer,
+                protocol,
+                this);
         commands = new CommandProcessor(context, config.commit(), state, nameVersions, node.rowCacheBudget(), log);
         queries = new SegmentQueries(context, state, confirmer, readers);
         tails = new TailRegistry(context, state, confirmer, readers);
-        versions = new VersionSet(context, scope.getTableStore(), state, recovered.journal(), this::onNewVersion);
         publisher = new Publisher(
                 context,
                 scope.getTableStore(),
@@ -235,13 +245,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     }
 
     @Override
-    public CompletableFuture<Void> confirmSlots(long endOffset) {
-        return new LogConfirmer(context, versions).confirmSlots(endOffset);
-    }
-
-    @Override
     public void onCommitted(LiveChunk chunk, long latencyNanos) {
-        new LogConfirmer(context, versions).recordCommit(chunk.getHeader().key().offset() + 1);
         tails.onCommitted(chunk);
         background.onCommitted(chunk);
         load.recordCommit(chunk.getHeader());

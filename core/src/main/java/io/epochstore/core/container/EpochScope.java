@@ -13,6 +13,7 @@ import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.state.epoch.DamageRegistry;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.IntentCheck;
+import io.epochstore.core.witness.ContainerWitness;
 import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.RequestTag;
@@ -36,9 +37,11 @@ final class EpochScope {
     private final TableStore tableStore;
     private final TakeoverBudget.Account takeoverAccount;
     private final TakeoverObjectStore takeoverObjects;
+    private final ContainerWitness witness;
     private final Takeover takeover;
 
-    EpochScope(NodeResources node, int containerId, long loadBytesPerSecond) {
+    EpochScope(NodeResources node, int containerId, long loadBytesPerSecond, ContainerWitness witness) {
+        this.witness = witness;
         tasks = new TaskScope(RequestTag.propagateThrough(node.environment().scheduler()));
         environment = node.environment().withScheduler(tasks);
         sessions = new BucketSessions(node.schedulers(), RetryPolicy.UNLIMITED);
@@ -58,7 +61,7 @@ final class EpochScope {
                 takeoverObjects, node.buckets(), node.clusterId(), containerId, Rereader.withBackoff(environment));
         tableStore =
                 new TableStore(store, tasks, node.blockCache(), node.config().table());
-        takeover = new Takeover(takeoverStore, environment, takeoverAccount, this::verifyJournalEnd);
+        takeover = new Takeover(takeoverStore, environment, takeoverAccount, witness, this::verifyJournalEnd);
     }
 
     Environment getEnvironment() {
@@ -75,6 +78,10 @@ final class EpochScope {
 
     TakeoverBudget.Account getTakeoverAccount() {
         return takeoverAccount;
+    }
+
+    ContainerWitness getWitness() {
+        return witness;
     }
 
     Takeover getTakeover() {

@@ -14,6 +14,7 @@ import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.recovery.Handoff;
 import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.core.recovery.Takeover;
+import io.epochstore.core.witness.ContainerWitness;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
@@ -62,9 +63,9 @@ final class EpochTransition {
     /** What an owner has committed, once it has stopped for good and has no slot in flight. */
     record StoppedEpoch(RecoveredState state, EpochLog log, List<Long> minimumNameVersions) {}
 
-    EpochTransition(NodeResources node, int containerId, long loadBytesPerSecond) {
+    EpochTransition(NodeResources node, int containerId, long loadBytesPerSecond, ContainerWitness witness) {
         nodeId = node.nodeId();
-        scope = new EpochScope(node, containerId, loadBytesPerSecond);
+        scope = new EpochScope(node, containerId, loadBytesPerSecond, witness);
         environment = scope.getEnvironment();
         tasks = environment.scheduler();
         takeover = scope.getTakeover();
@@ -111,9 +112,9 @@ final class EpochTransition {
         return forkClaim(() -> takeover.acceptGrant(nodeId, grant), grant);
     }
 
-    /** See {@link Takeover#waitsOnlyForBudget}. The result fails if {@code key} is corrupt. */
-    CompletableFuture<Boolean> waitsOnlyForBudget(String key) {
-        return tasks.fork("recheck-damage", () -> takeover.waitsOnlyForBudget(key));
+    /** See {@link Takeover#waitsWithoutDamage}. The result fails if {@code key} is corrupt. */
+    CompletableFuture<Boolean> waitsWithoutDamage(String key) {
+        return tasks.fork("recheck-damage", () -> takeover.waitsWithoutDamage(key));
     }
 
     /** Creates the epoch after {@code stopped} for the instance that made {@code offer}. */
@@ -174,7 +175,7 @@ final class EpochTransition {
                     takeover.getClaimDuration(),
                     scope.getRequestCount(),
                     scope.getListRequestCount());
-            var journal = new JournalWriter(scope.getStore(), environment, state.journal());
+            var journal = new JournalWriter(scope.getStore(), environment, state.journal(), this::witnessVersion);
 
             var _ = RequestClass.APPEND.call(() -> warmUpTables(state.journal()));
 
@@ -185,6 +186,7 @@ final class EpochTransition {
             if (environment.clock().nanoTime() - confirmationStartNanos > MAX_CONFIRMATION_ROUND.toNanos()) {
                 takeover.verifyEpochUnusedInOrder(state.journal());
             }
+            witnessVersion(journal.getState());
             // After a fallback to a takeover, another owner may have deleted names in the granted epoch.
             List<Long> minimumNameVersions = grant != null
                             && takeover.getAttemptId().equals(grant.position().attemptId())
@@ -192,6 +194,12 @@ final class EpochTransition {
                     : List.of();
             return new Claim(state, journal, takeover.getAttemptId(), cost, minimumNameVersions);
         });
+    }
+
+    /** Blocks until the witness has {@code version}. That of the first slot registers the claim. */
+    private void witnessVersion(JournalState version) {
+        var position = new TakeoverHint(version.epoch(), version.offset() + 1, 0, takeover.getAttemptId());
+        tasks.await(scope.getWitness().recordPosition(position));
     }
 
     /** Runs {@code step} after the previous one, because a {@link Takeover} serves one task at a time. */

@@ -9,6 +9,7 @@ import io.epochstore.core.maintenance.gc.BatchBudget;
 import io.epochstore.core.maintenance.retention.WallClockHistory;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.TakeoverBudget;
+import io.epochstore.core.witness.Witness;
 import io.epochstore.core.write.checkpoint.DirectChunkPolicy;
 import io.epochstore.core.write.command.RowCacheBudget;
 import io.epochstore.core.write.commit.CommitSchedule;
@@ -28,6 +29,7 @@ record NodeResources(
         ObjectStore store,
         BucketDirectory buckets,
         ByteBufAllocator allocator,
+        Witness witness,
         UUID clusterId,
         String nodeId,
         ContainerConfig config,

@@ -124,16 +124,19 @@ final class EpochRecovery {
                         () -> journal.scanToSeal(position.journalOffset()), () -> log.scanToSeal(position.logOffset()));
     }
 
-    /** Fences the owner, and then seals the journal and the log, in that order. */
-    SealedEpoch seal(TakeoverHint hint) {
+    /** Fences the owner, runs {@code revokeEpoch}, and seals the journal and the log, in that order. */
+    SealedEpoch seal(TakeoverHint hint, Runnable revokeEpoch) {
         if (epochRecord.isSkipped()) {
             return new SealedEpoch(loadFirstState(List.of()), EpochEnd.ofStoppedOwner(epochRecord.snapshot(), 0));
         }
         verifyLogNotRetired(hint);
         CompletableFuture<?> logScan = CompletableFuture.allOf();
-        if (!sealsObserved) {
+        if (sealsObserved) {
+            revokeEpoch.run();
+        } else {
             scanJournalAndReportedLogEnd(hint);
             createFences();
+            revokeEpoch.run();
             JournalState unsealedState = replayJournal();
             // The log scan overlaps the journal seal. It only caches content, so its log start may be stale.
             logScan = scheduler.forkAction("log-scan", () -> scanLog(unsealedState, hint));

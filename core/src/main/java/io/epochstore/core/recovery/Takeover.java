@@ -27,6 +27,7 @@ import io.epochstore.core.format.log.LogQuorum;
 import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.recovery.EpochRecovery.SealedEpoch;
+import io.epochstore.core.witness.ContainerWitness;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
@@ -46,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Find the latest epoch.
+ *   <li>Fence it in the store, and revoke it in the witness.
  *   <li>Seal its journal, so that its owner can mark nothing more for deletion.
  *   <li>Seal its log, so that its owner can acknowledge nothing more.
  *   <li>Create the next epoch's record. This is the commit.
@@ -64,11 +66,13 @@ public final class Takeover {
     private final Environment environment;
     private final Scheduler scheduler;
     private final TakeoverBudget.Account account;
+    private final ContainerWitness witness;
     private final EpochSearch epochs;
     private final Consumer<RecoveredState> verifyJournalEnd;
     private @Nullable EpochRecovery prefetched;
     private @Nullable UUID offeredAttemptId;
     private @Nullable UUID confirmedAttemptId;
+    private volatile boolean waitsForWitness;
     private Duration sealDuration = Duration.ZERO;
     private Duration claimDuration = Duration.ZERO;
 
@@ -79,7 +83,7 @@ public final class Takeover {
 
     /** Creates a takeover that waits for {@code account}. The headers that it returns stay charged to that account. */
     public Takeover(ContainerStore store, Environment environment, TakeoverBudget.Account account) {
-        this(store, environment, account, _ -> {});
+        this(store, environment, account, ContainerWitness.NONE, _ -> {});
     }
 
     /**
@@ -92,7 +96,9 @@ public final class Takeover {
             ContainerStore store,
             Environment environment,
             TakeoverBudget.Account account,
+            ContainerWitness witness,
             Consumer<RecoveredState> verifyJournalEnd) {
+        this.witness = witness;
         this.verifyJournalEnd = verifyJournalEnd;
         this.account = account;
         this.store = store;
@@ -141,11 +147,12 @@ public final class Takeover {
      *
      * @throws FencedException if another contender claimed that epoch
      * @throws CorruptObjectException if a needed object is damaged or lost
-     * @throws BucketBehindException if the store contradicts the evidence in {@code hint}; nothing is sealed then
+     * @throws BucketBehindException if the store contradicts {@code hint} or the witness; nothing is sealed then
      * @throws IncompatibleStoreException if the latest epoch has an unsupported format version; nothing is sealed then
      */
     public RecoveredState claim(String ownerId, TakeoverHint hint) {
-        return claimNextEpoch(ownerId, hint, Duration.ZERO, /* keepsJournal= */ false);
+        TakeoverHint position = hint.merge(callWitness(() -> witness.readPosition(scheduler)));
+        return claimNextEpoch(ownerId, position, Duration.ZERO, /* keepsJournal= */ false);
     }
 
     /**
@@ -294,11 +301,11 @@ public final class Takeover {
     }
 
     /**
-     * Returns whether a step still waits for the budget, and {@code keyText}, which stopped an earlier one, is readable again.
+     * Returns whether a step still waits for the budget or the witness, and {@code keyText}, which stopped an earlier one, is readable again.
      * Takes no charge, and may run beside that step.
      */
-    public boolean waitsOnlyForBudget(String keyText) {
-        return account.isQueued()
+    public boolean waitsWithoutDamage(String keyText) {
+        return (account.isQueued() || waitsForWitness)
                 && switch (ChunkKey.parse(keyText).orElse(null)) {
                     case EpochKey key -> EpochRecord.read(store, key.epoch()).isPresent();
                     case JournalKey key ->
@@ -411,10 +418,25 @@ public final class Takeover {
                     throw loss;
                 });
             }
-            return recovery.seal(hint);
+            return recovery.seal(hint, () -> revokeEpoch(recovery));
         });
         sealDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
         return sealedEpoch;
+    }
+
+    /** The owner may have acknowledged slots since the takeover first read the witness. */
+    private void revokeEpoch(EpochRecovery recovery) {
+        TakeoverHint lastPosition = callWitness(() -> witness.revokeEpoch(recovery.getEpoch(), scheduler));
+        verifyEvidence(recovery, lastPosition);
+    }
+
+    private TakeoverHint callWitness(Supplier<TakeoverHint> request) {
+        waitsForWitness = true;
+        try {
+            return request.get();
+        } finally {
+            waitsForWitness = false;
+        }
     }
 
     private <T> T runUnlessSuperseded(EpochRecovery recovery, Supplier<T> step) {

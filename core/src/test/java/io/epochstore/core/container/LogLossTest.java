@@ -10,7 +10,6 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.Format;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
@@ -132,6 +131,7 @@ class LogLossTest {
     @Test
     void secondClaimantDoesNotServeAfterTheLossOfTheRecordAndItsFirstJournalSlot() {
         runScenario(cluster -> {
+            cluster.useWitness();
             CompletableFuture<Void> release = cluster.holdCreates("late", "/epoch/");
             Container late = cluster.createContainer("late", TestCluster.CONTAINER_ID);
             CompletableFuture<Boolean> opened = late.open(TakeoverHint.NONE).handle((_, failure) -> failure == null);
@@ -142,10 +142,7 @@ class LogLossTest {
             assertThat(cluster.getObjects().remove("c3/E1/journal/O1")).isNotNull();
             release.complete(null);
 
-            boolean isServing = cluster.await(opened);
-            KnownBug.expectFailure(
-                    "bug-two-owners-after-two-losses",
-                    () -> assertThat(isServing).isFalse());
+            assertThat(cluster.await(opened)).isFalse();
         });
     }
 

@@ -8,7 +8,6 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -64,6 +63,7 @@ class SealOverwriteTest {
     @ValueSource(ints = {0, 3})
     void fencedOwnerAcknowledgesNothingAfterTheLossOfAllLogSealsAndFences(int logBucketCount) {
         runScenario(cluster -> {
+            cluster.useWitness();
             cluster.useBuckets(1, logBucketCount);
             Container zombie = cluster.openContainer("zombie");
             Writer writer = cluster.createSegment(zombie, "a");
@@ -74,11 +74,7 @@ class SealOverwriteTest {
             String lostKeys = logBucketCount == 0 ? "c3/E1/(log/O2|fence/).*" : "c3/E1/(log/O2|fence/O1).*";
             cluster.getObjects().keySet().removeIf(key -> key.matches(lostKeys));
 
-            boolean acknowledged = cluster.await(
-                    cluster.startAppend(zombie, writer.newAppend(1, "x")).handle((_, failure) -> failure == null));
-
-            KnownBug.expectFailure(
-                    "bug-lost-seals-and-fences", () -> assertThat(acknowledged).isFalse());
+            cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, cluster.startAppend(zombie, writer.newAppend(1, "x")));
         });
     }
 

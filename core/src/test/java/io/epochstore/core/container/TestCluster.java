@@ -38,6 +38,8 @@ import io.epochstore.core.tools.inspect.ObjectDecoder;
 import io.epochstore.core.tools.inspect.StoredSegment;
 import io.epochstore.core.tools.repair.Repair;
 import io.epochstore.core.tools.repair.RepairOptions;
+import io.epochstore.core.witness.SimulatedWitness;
+import io.epochstore.core.witness.Witness;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Clock;
@@ -66,6 +68,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated store and nodes for one container, with blocking helpers. Fails a scenario that leaks memory. */
 final class TestCluster {
@@ -86,6 +89,7 @@ final class TestCluster {
     private final SkewedClock nodeClock;
     private BiFunction<ObjectStore, Environment, BucketDirectory> openDirectory =
             (objects, _) -> BucketDirectory.ofSingleBucket(objects);
+    private @Nullable SimulatedWitness witness;
 
     private TestCluster(Simulation simulation, Environment environment, ContainerConfig config) {
         this.simulation = simulation;
@@ -197,6 +201,12 @@ final class TestCluster {
         return new ObjectDecoder(store.getBackingStore(), CLUSTER, environment.scheduler());
     }
 
+    /** Gives all later nodes a witness. Without one, a test shows what the store's own rules guarantee. */
+    SimulatedWitness useWitness() {
+        witness = new SimulatedWitness();
+        return witness;
+    }
+
     Container createContainer(String nodeId, int containerId) {
         return createContainer(nodeId, environment, containerId);
     }
@@ -207,6 +217,7 @@ final class TestCluster {
                         _ -> new ContainerRuntime(
                                 nodeEnvironment,
                                 openDirectory.apply(store.connect(nodeId, nodeEnvironment, allocator), nodeEnvironment),
+                                witness == null ? Witness.NONE : witness.startNode(nodeEnvironment),
                                 allocator,
                                 new ClusterRecord(CLUSTER.clusterId(), containerCount, List.of("bucket")),
                                 nodeId,

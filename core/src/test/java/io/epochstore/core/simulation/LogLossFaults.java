@@ -8,6 +8,7 @@ import java.util.OptionalInt;
 
 /**
  * Makes one of three log buckets lose objects repeatedly, without an outage, and makes a log of one copy lose its seals.
+ * Under a reliable witness, all fences are lost too.
  * Must not run beside the loss of journal slots: only one of these faults at a time is survived.
  */
 final class LogLossFaults {
@@ -46,6 +47,8 @@ final class LogLossFaults {
                     && isLossTolerated(copy)
                     && (losesAll || choices.drawOneIn(2))) {
                 cluster.getLostObjects().loseLogCopy(copy);
+            } else if (key.contains("/fence/") && cluster.getWitnessFaults().isReliable()) {
+                cluster.getLostObjects().loseFence(key);
             }
         }
         if (lossyBucket.isPresent() && choices.drawOneIn(LOSSES_PER_LOST_IDENTITY)) {

@@ -52,6 +52,7 @@ final class LossFaults {
     }
 
     void runStep() {
+        cluster.getWitnessFaults().runStep(run.history());
         logLosses.ifPresent(LogLossFaults::runStep);
         List<Instance> instances = cluster.getLiveInstances();
         if (!enabled || instances.isEmpty()) {
@@ -79,6 +80,7 @@ final class LossFaults {
 
     /** From now on, a lost record is restored as soon as a delayed PUT proves its loss. */
     void endFaults() {
+        cluster.getWitnessFaults().endFaults();
         enabled = false;
         cluster.getSecondClaimants().setEnabled(false);
         cluster.getLostObjects().restoreBlockingObjects(run.simulation().getTimeMillis());
@@ -190,7 +192,9 @@ final class LossFaults {
                                     .format())));
         }
         cluster.restartNode(owner.node());
-        cluster.getLostObjects().loseTail(containerId, position, keys);
+        boolean isWitnessed = cluster.getWitnessFaults().isReliable();
+        run.history().countIf(isWitnessed, RarePath.LOSS_KNOWN_ONLY_TO_WITNESS);
+        cluster.getLostObjects().loseTail(containerId, isWitnessed ? TakeoverHint.NONE : position, keys);
         return true;
     }
 

@@ -55,6 +55,11 @@ final class LostObjects {
         }
     }
 
+    void loseFence(String key) {
+        history.getRarePaths().add(RarePath.FENCE_LOST);
+        var _ = removeObject(key);
+    }
+
     boolean isLogSeal(LogKey key) {
         return new LogReader(openStore(store, key)).readSlot(key) instanceof Slot.Sealed;
     }

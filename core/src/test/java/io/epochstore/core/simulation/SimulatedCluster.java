@@ -69,6 +69,7 @@ final class SimulatedCluster {
     private final LostObjects lostObjects;
     private final SimulatedBuckets buckets;
     private final SecondClaimants secondClaimants;
+    private final WitnessFaults witnessFaults;
     private final List<Node> nodes = new ArrayList<>();
     private final List<Instance> instances = new ArrayList<>();
     private final Set<PendingRequest> pendingRequests = new LinkedHashSet<>();
@@ -94,6 +95,7 @@ final class SimulatedCluster {
         var choices = new RandomChoices(simulation.newRandom());
         this.buckets = buckets;
         secondClaimants = new SecondClaimants(store, history, choices);
+        witnessFaults = new WitnessFaults(choices);
         IntStream.range(0, NODE_COUNT).forEach(_ -> startNode());
     }
 
@@ -111,6 +113,10 @@ final class SimulatedCluster {
 
     SimulatedBuckets getBuckets() {
         return buckets;
+    }
+
+    WitnessFaults getWitnessFaults() {
+        return witnessFaults;
     }
 
     SecondClaimants getSecondClaimants() {
@@ -281,6 +287,7 @@ final class SimulatedCluster {
                 new ContainerRuntime(
                         process.getEnvironment(),
                         buckets.openDirectory(objects, process.getEnvironment()),
+                        witnessFaults.startNode(process.getEnvironment()),
                         allocator,
                         clusterRecord,
                         process.getName(),

@@ -57,7 +57,7 @@ final class ClusterZnodes {
             Runnable onHeartbeatRequest) {
         this.session = session;
         this.random = random;
-        this.clusterPath = ZKPaths.makePath("epochstore", clusterId);
+        this.clusterPath = getClusterPath(clusterId);
         this.assignmentPath = ZKPaths.makePath(clusterPath, "assignment");
         this.changesPath = ZKPaths.makePath(clusterPath, "changes");
         this.membersPath = ZKPaths.makePath(clusterPath, "members");
@@ -69,6 +69,10 @@ final class ClusterZnodes {
             onChange.run();
             onHeartbeatRequest.run();
         });
+    }
+
+    static String getClusterPath(String clusterId) {
+        return ZKPaths.makePath("epochstore", clusterId);
     }
 
     /** Makes {@link #readView} register this member. */

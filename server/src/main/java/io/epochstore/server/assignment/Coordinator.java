@@ -1,6 +1,10 @@
 package io.epochstore.server.assignment;
 
+import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.RetentionPause;
+import io.epochstore.core.witness.WitnessRecord;
+import io.epochstore.core.witness.WitnessStore;
+import io.epochstore.core.witness.WitnessUnavailableException;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
@@ -40,6 +44,7 @@ public final class Coordinator implements AutoCloseable {
     private final ZooKeeperSession session;
     private final Scheduler scheduler;
     private final ClusterZnodes znodes;
+    private final PositionZnodes positions;
     private final Executor executor;
     private final List<Consumer<ClusterView>> listeners = new CopyOnWriteArrayList<>();
     private final CoalescingTask pollTask;
@@ -58,6 +63,7 @@ public final class Coordinator implements AutoCloseable {
         this.executor = session.getRequestExecutor();
         this.pollTask =
                 new CoalescingTask(executor, this::pollServer, defect -> LOG.error("ZooKeeper poll failed", defect));
+        this.positions = new PositionZnodes(session, clusterId, () -> view);
         this.znodes = new ClusterZnodes(
                 session,
                 environment.random(),
@@ -96,6 +102,23 @@ public final class Coordinator implements AutoCloseable {
 
     public ClusterView getView() {
         return view;
+    }
+
+    public WitnessStore getWitnessStore() {
+        return positions;
+    }
+
+    /** Returns the later of a container's positions in {@code snapshot} and in the witness. Blocks. */
+    public TakeoverHint readCommittedPosition(int containerId, ClusterView snapshot) {
+        try {
+            WitnessRecord witnessed = positions.readRegister(containerId).content();
+            return EpochPositions.toHint(snapshot.getContainer(containerId).getHint(), snapshot)
+                    .merge(witnessed
+                            .restrictToRestore(snapshot.assignment().getRestoreCount())
+                            .position());
+        } catch (WitnessUnavailableException failure) {
+            throw new CoordinationException("ZooKeeper is unreachable", failure);
+        }
     }
 
     /** Returns whether ZooKeeper has been silent for so long that the view may have missed a failover. */

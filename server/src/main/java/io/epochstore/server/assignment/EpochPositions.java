@@ -21,9 +21,10 @@ public final class EpochPositions {
 
     /** Returns no hint if an operator has accepted a restore since {@code position} was reported. */
     public static TakeoverHint toHint(EpochPosition position, ClusterView view) {
-        if (position.getRestoreCount() < view.assignment().getRestoreCount()) {
-            return TakeoverHint.NONE;
-        }
+        return position.getRestoreCount() < view.assignment().getRestoreCount() ? TakeoverHint.NONE : toHint(position);
+    }
+
+    static TakeoverHint toHint(EpochPosition position) {
         ByteBuffer attemptId = position.getAttemptId().asReadOnlyByteBuffer();
         return new TakeoverHint(
                 position.getEpoch(),

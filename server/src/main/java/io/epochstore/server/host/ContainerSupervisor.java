@@ -56,9 +56,6 @@ final class ContainerSupervisor {
     private volatile @Nullable EpochPosition claimedPosition;
     private volatile @Nullable RequestException openFailure;
 
-    /** The latest position of a terminated instance, which the assignment may lack. Confined to the supervising task. */
-    private EpochPosition lastOwnPosition = EpochPosition.getDefaultInstance();
-
     // Guarded by this.
     private boolean running;
     private boolean stopped;
@@ -258,9 +255,11 @@ final class ContainerSupervisor {
     }
 
     private synchronized Container createInstance() {
+        // Read before the witness reads it, so that an instance with an outdated count in either is closed.
+        long restoreCount = getRestoreCount();
         var created = new ContainerInstance(
                 context.factory().createContainer(containerId, roles.getEntry().getLoadBytesPerSecond()),
-                getRestoreCount(),
+                restoreCount,
                 roles.getEntry().getLoadBytesPerSecond(),
                 context.clock());
         instance = created;
@@ -287,10 +286,6 @@ final class ContainerSupervisor {
             }
         }
         Termination termination = scheduler.await(container.getTermination());
-        TakeoverHint position = container.getStatus().hint();
-        if (position.isEvidence()) {
-            getInstance().ifPresent(terminated -> lastOwnPosition = terminated.toPosition(position));
-        }
         instance = null;
         LOG.info("Container {} stopped: {}", containerId, termination.reason());
         listener.onStateChange();
@@ -300,8 +295,8 @@ final class ContainerSupervisor {
     private void takeOver(Container container) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         boolean planned = roles.getRole() == Role.TARGET;
-        TakeoverHint hint =
-                EpochPositions.toHint(getLatestPosition(), context.coordinator().getView());
+        TakeoverHint hint = EpochPositions.toHint(
+                roles.getEntry().getHint(), context.coordinator().getView());
         String description = "takeover";
         Optional<HandoffGrant> grant = Optional.empty();
         if (planned) {
@@ -339,14 +334,6 @@ final class ContainerSupervisor {
                 description,
                 durationMillis);
         applyAssignment();
-    }
-
-    private EpochPosition getLatestPosition() {
-        EpochPosition assigned = roles.getEntry().getHint();
-        return lastOwnPosition.getRestoreCount() == getRestoreCount()
-                        && EpochPositions.ORDER.compare(lastOwnPosition, assigned) > 0
-                ? lastOwnPosition
-                : assigned;
     }
 
     /** Without evidence, the store may have been restored, and only a listing shows whether its buckets differ in age. */

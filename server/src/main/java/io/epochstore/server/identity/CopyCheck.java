@@ -20,7 +20,6 @@ import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.StoreIdentity;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.server.assignment.ClusterView;
-import io.epochstore.server.assignment.EpochPositions;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -224,8 +223,7 @@ final class CopyCheck {
                 .toList();
         Parallel.forEach(
                 context.getScheduler(), "verify-claim", MAX_CONCURRENT_RECOVERIES, containerIds, containerId -> {
-                    TakeoverHint hint =
-                            EpochPositions.toHint(view.getContainer(containerId).getHint(), view);
+                    TakeoverHint hint = context.coordinator().readCommittedPosition(containerId, view);
                     if (!hint.isEvidence()) {
                         return;
                     }

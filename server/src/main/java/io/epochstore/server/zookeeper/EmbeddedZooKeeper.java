@@ -108,7 +108,6 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         configuration.setProperty("initLimit", "40");
         configuration.setProperty("syncLimit", "10");
         configuration.setProperty("maxClientCnxns", "2000");
-        configuration.setProperty("autopurge.purgeInterval", "1");
         configuration.setProperty("admin.enableServer", "false");
         for (int index = 0; index < ensemble.servers().size(); index++) {
             configuration.setProperty(

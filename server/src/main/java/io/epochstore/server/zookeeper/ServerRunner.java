@@ -6,9 +6,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DataTree;
-import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ServerConfig;
 import org.apache.zookeeper.server.ZooKeeperServerMain;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
@@ -30,6 +33,9 @@ import org.slf4j.LoggerFactory;
  */
 final class ServerRunner {
     private static final Logger LOG = LoggerFactory.getLogger(ServerRunner.class);
+
+    /** ZooKeeper's own purge runs at most hourly, and the witness of a large cluster logs gigabytes in that time. */
+    private static final int PURGE_INTERVAL_SECONDS = 10;
 
     /** ZooKeeper reports a fatal error by a request to exit the JVM, which does not say whose server has failed. */
     private static final Set<CountDownLatch> PENDING_TERMINATIONS = ConcurrentHashMap.newKeySet();
@@ -69,11 +75,12 @@ final class ServerRunner {
     }
 
     private void runServer() {
-        var snapshotPurger = new DatadirCleanupManager(
-                config.getDataDir(), config.getDataLogDir(), config.getSnapRetainCount(), config.getPurgeInterval());
+        ScheduledExecutorService purger = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("zookeeper-purge").daemon().factory());
         try {
             restoreInitialSnapshot();
-            snapshotPurger.start();
+            var _ = purger.scheduleWithFixedDelay(
+                    this::purgeLogs, PURGE_INTERVAL_SECONDS, PURGE_INTERVAL_SECONDS, TimeUnit.SECONDS);
             if (config.isDistributed()) {
                 ensembleMember.runFromConfig(config);
             } else {
@@ -88,9 +95,18 @@ final class ServerRunner {
             }
             stopServer();
         } finally {
-            snapshotPurger.shutdown();
+            purger.shutdown();
             PENDING_TERMINATIONS.remove(termination);
             termination.countDown();
+        }
+    }
+
+    /** Deletes all but the latest snapshots, and the logs that only the deleted ones need. */
+    private void purgeLogs() {
+        try {
+            PurgeTxnLog.purge(config.getDataLogDir(), config.getDataDir(), config.getSnapRetainCount());
+        } catch (IOException | RuntimeException failure) {
+            LOG.warn("The purge of old snapshots and logs in {} failed", config.getDataDir(), failure);
         }
     }
 

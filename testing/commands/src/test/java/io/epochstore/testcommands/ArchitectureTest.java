@@ -26,7 +26,7 @@ class ArchitectureTest {
     /** The packages of core, lowest layer first. */
     private static final List<List<String>> CORE_LAYERS = List.of(
             List.of("format.layout", "api"),
-            List.of("format.table", "format.chunk", "format.journal"),
+            List.of("format.table", "format.chunk", "format.journal", "witness"),
             List.of("format.log", "state.epoch"),
             List.of("format.metadata", "recovery"),
             List.of("state.segment"),

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class JournalWriter {
     private final ContainerStore store;
     private final Environment environment;
     private final SerialExecutor executor;
+    private final Consumer<JournalState> witnessRecord;
     private final JournalState firstVersion;
 
     private volatile JournalState state;
@@ -43,6 +45,17 @@ public final class JournalWriter {
 
     /** Creates the writer of the slots after {@code state}, which must be the epoch's latest durable version. */
     public JournalWriter(ContainerStore store, Environment environment, JournalState state) {
+        this(store, environment, state, _ -> {});
+    }
+
+    /**
+     * Creates the writer of an epoch that a node serves.
+     *
+     * @param witnessRecord gets each confirmed version after the first slot, and blocks until that version may take effect
+     */
+    public JournalWriter(
+            ContainerStore store, Environment environment, JournalState state, Consumer<JournalState> witnessRecord) {
+        this.witnessRecord = witnessRecord;
         this.store = store;
         this.environment = environment;
         this.executor = environment.scheduler().newSerialExecutor();
@@ -155,6 +168,7 @@ public final class JournalWriter {
         // The first record permits no acknowledgement and no deletion that a successor could contradict.
         if (key.offset() > JournalState.FIRST_SLOT) {
             Fences.throwIfFenced(store, newState.getJournalFence());
+            witnessRecord.accept(newState);
         }
         return newState;
     }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * journal's log start trims them.
  *
  * <p>A bucket may lose a copy or a seal unnoticed, so two majorities need not share a bucket that still has either. A stored
- * chunk with fewer than three copies therefore also waits for {@link Source#confirmSlots}.
+ * chunk with fewer than three copies therefore also waits for {@link Source#confirmSlots}. Every chunk then waits for
+ * {@link Source#witnessSlots}.
  */
 public final class EpochLog implements AutoCloseable {
     /** Supplies chunks and receives their outcomes, on the log's executor. Any method may call the log. */
@@ -53,6 +55,14 @@ public final class EpochLog implements AutoCloseable {
          * endOffset}. All slots below it are stored. The result fails with {@link FencedException} if the journal is fenced.
          */
         CompletableFuture<Void> confirmSlots(long endOffset);
+
+        /**
+         * Records outside the store that all slots below {@code endOffset} are stored and confirmed. They commit when the result
+         * completes. It fails with {@link FencedException} if a contender has revoked the epoch.
+         */
+        default CompletableFuture<Void> witnessSlots(long endOffset) {
+            return CompletableFuture.completedFuture(null);
+        }
 
         /** Returns the next committed chunk to the source, which must close it. */
         void onCommitted(LogChunk chunk);
@@ -119,6 +129,10 @@ public final class EpochLog implements AutoCloseable {
     // The highest end offsets for which a confirmation was requested, and received.
     private long confirmingOffset;
     private long confirmedOffset;
+
+    // The same for the witness.
+    private long witnessingOffset;
+    private long witnessedOffset;
 
     private boolean appendRequested;
     private boolean pulling;
@@ -296,8 +310,8 @@ public final class EpochLog implements AutoCloseable {
     }
 
     private void commitStoredChunks() {
-        while (!window.isEmpty()
-                && (window.getFirst().storedCount == FULL_COPY_COUNT || committedOffset < confirmedOffset)) {
+        witnessConfirmedSlots();
+        while (!window.isEmpty() && committedOffset < witnessedOffset) {
             PendingChunk pending = window.removeFirst();
             committedOffset++;
             if (pending.storedCount < buckets.size()) {
@@ -310,6 +324,42 @@ public final class EpochLog implements AutoCloseable {
         }
         requestConfirmationIfDue();
         pullChunks();
+    }
+
+    /** An unconfirmed slot may lie above the log's end, so its position in the witness would report a loss that never happened. */
+    private void witnessConfirmedSlots() {
+        long endOffset = findFirstUnconfirmedOffset();
+        if (endOffset <= witnessingOffset) {
+            return;
+        }
+        witnessingOffset = endOffset;
+        CompletableFuture<Void> witnessed = source.witnessSlots(endOffset);
+        if (witnessed.state() == Future.State.SUCCESS) {
+            witnessedOffset = endOffset;
+        } else {
+            commitAfter(witnessed, () -> witnessedOffset = Math.max(witnessedOffset, endOffset));
+        }
+    }
+
+    private long findFirstUnconfirmedOffset() {
+        long offset = committedOffset;
+        for (PendingChunk pending : window) {
+            if (pending.storedCount < FULL_COPY_COUNT && offset >= confirmedOffset) {
+                return offset;
+            }
+            offset++;
+        }
+        return offset;
+    }
+
+    private void commitAfter(CompletableFuture<Void> step, Runnable recordResult) {
+        Futures.addCallback(
+                step,
+                _ -> executor.execute(() -> {
+                    recordResult.run();
+                    commitStoredChunks();
+                }),
+                cause -> executor.execute(() -> failLog(cause)));
     }
 
     private void requestConfirmationIfDue() {
@@ -327,13 +377,7 @@ public final class EpochLog implements AutoCloseable {
         if (due) {
             long endOffset = storedOffset;
             confirmingOffset = endOffset;
-            Futures.addCallback(
-                    source.confirmSlots(endOffset),
-                    _ -> executor.execute(() -> {
-                        confirmedOffset = Math.max(confirmedOffset, endOffset);
-                        commitStoredChunks();
-                    }),
-                    cause -> executor.execute(() -> failLog(cause)));
+            commitAfter(source.confirmSlots(endOffset), () -> confirmedOffset = Math.max(confirmedOffset, endOffset));
         }
     }
 

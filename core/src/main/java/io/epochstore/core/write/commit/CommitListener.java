@@ -2,13 +2,9 @@ package io.epochstore.core.write.commit;
 
 import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.state.segment.LiveChunk;
-import java.util.concurrent.CompletableFuture;
 
 /** Observes the log of an epoch. Called on the epoch's executor. */
 public interface CommitListener {
-    /** See {@link EpochLog.Source#confirmSlots}. */
-    CompletableFuture<Void> confirmSlots(long endOffset);
-
     /** Reports a chunk that is committed and part of the latest snapshot, {@code latencyNanos} after its write. */
     void onCommitted(LiveChunk chunk, long latencyNanos);
 

@@ -49,6 +49,7 @@ public final class GroupCommit implements EpochLog.Source {
     private final CommittedState state;
     private final MemoryAccount account;
     private final OwnershipConfirmer confirmer;
+    private final CommitProtocol protocol;
     private final CommitListener listener;
     private final EpochLog writer;
     private final Deque<Group> inFlight = new ArrayDeque<>();
@@ -81,6 +82,7 @@ public final class GroupCommit implements EpochLog.Source {
             CommittedState state,
             MemoryAccount account,
             OwnershipConfirmer confirmer,
+            CommitProtocol protocol,
             CommitListener listener) {
         this.context = context;
         this.commitClock = commitClock;
@@ -88,6 +90,7 @@ public final class GroupCommit implements EpochLog.Source {
         this.state = state;
         this.account = account;
         this.confirmer = confirmer;
+        this.protocol = protocol;
         this.listener = listener;
         this.stallTimer = new OneShotTimer(context.executor(), this::detachOpenPayloads);
         this.schedule = nodeSchedule.createEntry(context.executor(), this::writeIfSlotAvailable);
@@ -260,7 +263,12 @@ public final class GroupCommit implements EpochLog.Source {
 
     @Override
     public CompletableFuture<Void> confirmSlots(long endOffset) {
-        return listener.confirmSlots(endOffset);
+        return protocol.confirmSlots(endOffset);
+    }
+
+    @Override
+    public CompletableFuture<Void> witnessSlots(long endOffset) {
+        return protocol.witnessSlots(endOffset);
     }
 
     @Override
@@ -276,6 +284,7 @@ public final class GroupCommit implements EpochLog.Source {
         confirmer.recordCommittedSlot(content.header().key().offset());
         account.releaseAtCommit(requestBytes);
         group.requests.forEach(PendingRequest::onDurable);
+        protocol.recordCommit(committedOffset);
         listener.onCommitted(chunk, latencyNanos);
         if (drained != null && inFlight.isEmpty()) {
             drained.complete(null);

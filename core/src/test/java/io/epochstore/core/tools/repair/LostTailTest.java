@@ -365,12 +365,31 @@ class LostTailTest {
     @Test
     void offsetOfAnUnreportedLastLogChunkIsNotReused() {
         runScenario(0, cluster -> {
+            cluster.useWitness();
             CrashedOwner owner = appendAndCrash(cluster, 2, /* checkpointsEachAppend= */ false);
-            loseSlots(cluster, owner.logEnd(), 1, 0);
-            boolean reusesOffsets = reusesOffsets(cluster, owner, TakeoverHint.NONE);
+            SystemChunkKey lostSlot = loseSlots(cluster, owner.logEnd(), 1, 0);
 
-            KnownBug.expectFailure(
-                    "bug-lost-last-log-chunk", () -> assertThat(reusesOffsets).isFalse());
+            assertThat(reusesOffsets(cluster, owner, TakeoverHint.NONE)).isFalse();
+            assertTakeoverReports(cluster, TakeoverHint.NONE, lostSlot);
+        });
+    }
+
+    @Test
+    void takeoverDoesNotOvertakeTheRepairOfAnUnreportedLastLogChunk() {
+        runScenario(0, cluster -> {
+            cluster.useWitness();
+            CrashedOwner owner = appendAndCrash(cluster, 2, /* checkpointsEachAppend= */ false);
+            SystemChunkKey lostSlot = loseSlots(cluster, owner.logEnd(), 1, 0);
+            RepairCluster.Node contender = cluster.startNode();
+            cluster.sleepMillis(1000);
+            assertThat(contender.container().getStatus().epoch()).isZero();
+
+            var repair = cluster.startRepair(
+                    cluster.createOptions(List.of(lostSlot), /* dryRun= */ false, /* releaseQuarantine= */ false));
+
+            assertThat(cluster.await(repair.reports())).anyMatch(RepairReport::segmentsMayBeMissing);
+            contender.process().kill();
+            assertSegmentIsSealed(cluster, TakeoverHint.NONE, owner.segmentId());
         });
     }
 
@@ -638,13 +657,12 @@ class LostTailTest {
     @Test
     void offsetsOfALongRunThatIsLostWithTheJournalsLastRecordsAreNotReused() {
         runScenario(0, cluster -> {
+            cluster.useWitness();
             CrashedOwner owner =
                     appendAndCrash(cluster, UNDETECTED_RUN_LENGTH + SURVIVOR_COUNT, /* checkpointsEachAppend= */ false);
             loseUndetectedRun(cluster, owner, /* inJournal= */ false);
-            boolean reusesOffsets = reusesOffsets(cluster, owner, TakeoverHint.NONE);
 
-            KnownBug.expectFailure(
-                    "bug-lost-run-of-slots", () -> assertThat(reusesOffsets).isFalse());
+            assertThat(reusesOffsets(cluster, owner, TakeoverHint.NONE)).isFalse();
         });
     }
 

@@ -24,6 +24,8 @@ import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.inspect.ContainerInspector;
+import io.epochstore.core.witness.SimulatedWitness;
+import io.epochstore.core.witness.Witness;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
@@ -41,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated store with one container, on which nodes and tools run as separate processes. Methods block. */
 final class RepairCluster {
@@ -79,6 +82,8 @@ final class RepairCluster {
     /** See {@link RepairOptions}. */
     boolean hasOneHistory;
 
+    private @Nullable SimulatedWitness witness;
+
     private RepairCluster(Simulation simulation, Environment environment, TableSettings tables, Layout layout) {
         this.simulation = simulation;
         this.environment = environment;
@@ -106,6 +111,11 @@ final class RepairCluster {
         return Math.floorMod(name.hashCode(), CLUSTER.containerCount());
     }
 
+    /** Gives all later nodes a witness. Without one, a test shows what the store's own rules guarantee. */
+    void useWitness() {
+        witness = new SimulatedWitness();
+    }
+
     /** Starts a node that has begun to open the container. */
     Node startNode() {
         return startNode(TakeoverHint.NONE);
@@ -117,6 +127,7 @@ final class RepairCluster {
         Container container = new ContainerRuntime(
                         process.getEnvironment(),
                         openDirectory.apply(store.connect(process, allocator), process.getEnvironment()),
+                        witness == null ? Witness.NONE : witness.startNode(process.getEnvironment()),
                         allocator,
                         CLUSTER,
                         process.getName(),

@@ -1,43 +1,59 @@
-package io.epochstore.core.container;
+package io.epochstore.core.write.commit;
 
+import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.Fences;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.state.epoch.EpochContext;
-import io.epochstore.core.write.checkpoint.VersionSet;
+import io.epochstore.core.witness.ContainerWitness;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Parallel;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
-/** Confirms stored log slots by the fences, which a contender creates before any seal. Thread-safe. */
-record LogConfirmer(EpochContext context, VersionSet versions) {
+/**
+ * What a stored log slot needs before its acknowledgement: a confirmation by the object store, and then its position in the
+ * witness. Thread-safe.
+ *
+ * @param commitInJournal commits a journal record which states that all log slots below its argument have committed
+ */
+public record CommitProtocol(
+        EpochContext context,
+        UUID attemptId,
+        ContainerWitness witness,
+        LongFunction<CompletableFuture<Void>> commitInJournal) {
     /** Leaves a record the time of 8 commits, before a log of one copy waits for it. */
     private static final int RECORD_INTERVAL = Format.LOG_WINDOW - 8;
 
-    /** See {@link EpochLog.Source#confirmSlots}. */
+    /** See {@link EpochLog.Source#confirmSlots}. A contender creates the fences before any seal. */
     CompletableFuture<Void> confirmSlots(long endOffset) {
         JournalState journal = context.journal().getState();
         if (journal.placement().logBuckets().size() > 1) {
             // A contender may hear only from the bucket that lacks a slot and from one that has lost it.
-            return versions.commitLog(endOffset);
+            return commitInJournal.apply(endOffset);
         }
         CompletableFuture<Void> unfenced =
                 RequestClass.APPEND.call(() -> context.getScheduler().forkAction("confirm-log", this::throwIfFenced));
-        // A contender reads one window above the journal's offset at least, and so finds any committed slot above lost
-        // ones.
+        // A contender reads at least one window above the journal's offset, and so finds a slot above lost ones.
         return endOffset > journal.committedLogOffset() + Format.LOG_WINDOW
-                ? unfenced.thenCompose(_ -> versions.commitLog(endOffset))
+                ? unfenced.thenCompose(_ -> commitInJournal.apply(endOffset))
                 : unfenced;
+    }
+
+    /** See {@link EpochLog.Source#witnessSlots}. */
+    CompletableFuture<Void> witnessSlots(long endOffset) {
+        return witness.recordPosition(new TakeoverHint(context.epoch(), 0, endOffset, attemptId));
     }
 
     /** Periodically records in the journal, without waiting, that all slots below {@code endOffset} have committed. */
     void recordCommit(long endOffset) {
         if (endOffset % RECORD_INTERVAL == 0
                 && endOffset > context.journal().getState().committedLogOffset()) {
-            context.executeAfter(versions.commitLog(endOffset), _ -> {});
+            context.executeAfter(commitInJournal.apply(endOffset), _ -> {});
         }
     }
 

@@ -1,0 +1,47 @@
+package io.epochstore.core.witness;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.runtime.Scheduler;
+import java.util.concurrent.CompletableFuture;
+
+/** The {@link Witness} of one container instance. Thread-safe. */
+public interface ContainerWitness {
+    ContainerWitness NONE = new ContainerWitness() {
+        @Override
+        public TakeoverHint readPosition(Scheduler tasks) {
+            return TakeoverHint.NONE;
+        }
+
+        @Override
+        public TakeoverHint revokeEpoch(long epoch, Scheduler tasks) {
+            return TakeoverHint.NONE;
+        }
+
+        @Override
+        public CompletableFuture<Void> recordPosition(TakeoverHint position) {
+            return CompletableFuture.completedFuture(null);
+        }
+    };
+
+    /**
+     * Returns a recent committed position, or {@link TakeoverHint#NONE}. Blocks on {@code tasks} while the witness is
+     * unavailable, unless this node has owned the container.
+     */
+    TakeoverHint readPosition(Scheduler tasks);
+
+    /**
+     * Rejects all further positions of {@code epoch} and earlier epochs, and returns the last accepted position. Blocks on
+     * {@code tasks} while the witness is unavailable, unless this node has owned {@code epoch} and so knows its position.
+     */
+    TakeoverHint revokeEpoch(long epoch, Scheduler tasks);
+
+    /**
+     * Records a lower bound of the committed position. The object store must already have confirmed the claim and all slots
+     * below the offsets.
+     *
+     * @return completes when the owner may acknowledge those slots: once they are recorded, or once a fresh request to the
+     *     witness has failed. Fails with {@link FencedException} if the epoch is revoked or has another claimant
+     */
+    CompletableFuture<Void> recordPosition(TakeoverHint position);
+}

@@ -1,0 +1,113 @@
+package io.epochstore.core.witness;
+
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.witness.WitnessStore.Register;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The position of this node's latest claim of one container, and the commits that wait for its write. Not thread-safe. It
+ * adds the completions of their futures to a list, which the caller runs without its lock.
+ */
+final class OwnedPosition {
+    private record Waiter(WitnessRecord required, CompletableFuture<Void> result) {}
+
+    private final int containerId;
+    private final Queue<Waiter> waiters = new ArrayDeque<>();
+    private WitnessRecord requested = WitnessRecord.EMPTY;
+    private WitnessRecord acknowledged = WitnessRecord.EMPTY;
+    private boolean rejected;
+    private @Nullable Register cachedRegister;
+
+    OwnedPosition(int containerId) {
+        this.containerId = containerId;
+    }
+
+    int getContainerId() {
+        return containerId;
+    }
+
+    WitnessRecord getRequested() {
+        return requested;
+    }
+
+    /** Returns the last position that an owner on this node was permitted to acknowledge, whether or not it is recorded. */
+    TakeoverHint getAcknowledged(long restoreCount) {
+        return acknowledged.restrictToRestore(restoreCount).position();
+    }
+
+    boolean needsWrites() {
+        return requested.position().isEvidence() && !rejected;
+    }
+
+    @Nullable
+    Register getCachedRegister() {
+        return cachedRegister;
+    }
+
+    void setCachedRegister(@Nullable Register register) {
+        cachedRegister = register;
+    }
+
+    /** See {@link ContainerWitness#recordPosition}. A later claim replaces the current one. */
+    void requestWrite(
+            long restoreCount, TakeoverHint position, CompletableFuture<Void> result, List<Runnable> completions) {
+        boolean sameClaim = restoreCount == requested.restoreCount() && position.hasSameClaim(requested.position());
+        if (sameClaim ? rejected : !requested.accepts(restoreCount, position)) {
+            completions.add(() -> result.completeExceptionally(newFencedException(position)));
+            return;
+        }
+        if (!sameClaim) {
+            rejectClaim(requested, completions);
+            rejected = false;
+            cachedRegister = null;
+        }
+        requested = requested.withPosition(restoreCount, position);
+        waiters.add(new Waiter(requested, result));
+    }
+
+    /** Releases the commits up to {@code written}, which {@link #getRequested} has returned, and returns their number. */
+    int releaseWaiters(WitnessRecord written, List<Runnable> completions) {
+        int releasedCount = 0;
+        while (!waiters.isEmpty()
+                && isCurrentClaim(written)
+                && includes(written, waiters.element().required())) {
+            Waiter waiter = waiters.remove();
+            acknowledged = waiter.required();
+            completions.add(() -> waiter.result().complete(null));
+            releasedCount++;
+        }
+        return releasedCount;
+    }
+
+    /** Fails all current and later commits of {@code claim}, which {@link #getRequested} has returned. */
+    void rejectClaim(WitnessRecord claim, List<Runnable> completions) {
+        if (isCurrentClaim(claim)) {
+            rejected = true;
+            FencedException fenced = newFencedException(claim.position());
+            waiters.forEach(waiter -> completions.add(() -> waiter.result().completeExceptionally(fenced)));
+            waiters.clear();
+        }
+    }
+
+    private boolean isCurrentClaim(WitnessRecord claim) {
+        return claim.restoreCount() == requested.restoreCount()
+                && claim.position().hasSameClaim(requested.position());
+    }
+
+    private static boolean includes(WitnessRecord written, WitnessRecord required) {
+        return written.position().logOffset() >= required.position().logOffset()
+                && written.position().journalOffset() >= required.position().journalOffset();
+    }
+
+    private FencedException newFencedException(TakeoverHint position) {
+        return new FencedException(
+                new EpochKey(containerId, position.epoch()),
+                "the witness has a revocation of this epoch, or another claim");
+    }
+}

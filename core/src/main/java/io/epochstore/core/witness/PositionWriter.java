@@ -1,0 +1,264 @@
+package io.epochstore.core.witness;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.witness.WitnessStore.Register;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Parallel;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.SerialExecutor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the positions of a node's containers in one conditional batch at a time. During an outage it releases the commits
+ * unrecorded, and keeps repeating the batch with their latest positions. Thread-safe.
+ */
+final class PositionWriter {
+    static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    private static final Logger LOG = LoggerFactory.getLogger(PositionWriter.class);
+
+    /** Keeps a batch at a fifth of ZooKeeper's request limit of 1 MB. */
+    private static final int MAX_BATCH_SIZE = 1024;
+
+    private static final int MAX_CONCURRENT_READS = 64;
+
+    /** The write of {@code requested}, over the register that the previous write left, if that is known. */
+    private record Write(
+            OwnedPosition owned,
+            WitnessRecord requested,
+            @Nullable Register cached) {}
+
+    private record Update(Write write, Register next) {}
+
+    private final WitnessStore store;
+    private final Environment environment;
+    private final Scheduler scheduler;
+    private final SerialExecutor tickExecutor;
+
+    // Guarded by this.
+    private final OutageDetector outage;
+    private final Map<Integer, OwnedPosition> positions = new LinkedHashMap<>();
+    private final Set<OwnedPosition> unwritten = new LinkedHashSet<>();
+    private boolean writing;
+    private boolean closed;
+    private boolean resetPending;
+    private boolean fallbackLogged;
+    private long batchCount;
+    private long fallbackCount;
+
+    PositionWriter(WitnessStore store, Environment environment) {
+        this.store = store;
+        this.environment = environment;
+        scheduler = environment.scheduler();
+        tickExecutor = scheduler.newSerialExecutor();
+        outage = new OutageDetector(environment.clock());
+    }
+
+    void start() {
+        store.addResetListener(this::rewritePositions);
+        tickExecutor.execute(this::onTick);
+    }
+
+    /** Stops writing. No waiting commit is released afterwards. */
+    synchronized void close() {
+        closed = true;
+    }
+
+    /** See {@link ContainerWitness#recordPosition}. */
+    CompletableFuture<Void> recordPosition(int containerId, long restoreCount, TakeoverHint position) {
+        var result = new CompletableFuture<Void>();
+        runLocked(completions -> {
+            OwnedPosition owned = getOwnedPosition(containerId);
+            owned.requestWrite(restoreCount, position, result, completions);
+            scheduleWrite(owned);
+            releaseDuringOutage(List.of(owned), completions);
+        });
+        return result;
+    }
+
+    synchronized TakeoverHint getAcknowledgedPosition(int containerId, long restoreCount) {
+        return getOwnedPosition(containerId).getAcknowledged(restoreCount);
+    }
+
+    synchronized boolean hasPausedRecently() {
+        return outage.hasPausedRecently();
+    }
+
+    synchronized WitnessStatus getStatus() {
+        return new WitnessStatus(batchCount, fallbackCount);
+    }
+
+    private OwnedPosition getOwnedPosition(int containerId) {
+        return positions.computeIfAbsent(containerId, OwnedPosition::new);
+    }
+
+    /** Registers that have returned to an earlier state repeat their versions, and lack the positions of idle containers too. */
+    private synchronized void rewritePositions() {
+        resetPending = true;
+        positions.values().forEach(this::scheduleWrite);
+    }
+
+    private void scheduleWrite(OwnedPosition owned) {
+        if (owned.needsWrites() && unwritten.add(owned) && !writing) {
+            writing = true;
+            scheduler.start("witness-write", this::writeBatches);
+        }
+    }
+
+    private void onTick() {
+        runLocked(completions -> {
+            if (!closed) {
+                var _ = tickExecutor.schedule(OutageDetector.TICK_INTERVAL, this::onTick);
+                outage.onTick();
+                releaseDuringOutage(positions.values(), completions);
+            }
+        });
+    }
+
+    private void releaseDuringOutage(Iterable<OwnedPosition> candidates, List<Runnable> completions) {
+        if (closed || !outage.permitsFallback()) {
+            return;
+        }
+        if (!fallbackLogged) {
+            fallbackLogged = true;
+            LOG.warn("The witness in ZooKeeper does not answer. Commits are acknowledged now, and recorded later");
+        }
+        for (OwnedPosition owned : candidates) {
+            fallbackCount += owned.releaseWaiters(owned.getRequested(), completions);
+        }
+    }
+
+    private void writeBatches() {
+        for (List<Write> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
+            long startNanos = environment.clock().nanoTime();
+            endBatch(batch, tryWriteBatch(batch));
+            long remainingNanos = startNanos
+                    + getBatchInterval().toNanos()
+                    - environment.clock().nanoTime();
+            if (remainingNanos > 0) {
+                scheduler.sleep(Duration.ofNanos(remainingNanos));
+            }
+        }
+    }
+
+    private synchronized List<Write> takeBatch() {
+        if (resetPending) {
+            resetPending = false;
+            positions.values().forEach(owned -> owned.setCachedRegister(null));
+        }
+        unwritten.removeIf(owned -> closed || !owned.needsWrites());
+        List<Write> batch = new ArrayList<>();
+        for (OwnedPosition owned : Iterables.limit(unwritten, MAX_BATCH_SIZE)) {
+            batch.add(new Write(owned, owned.getRequested(), owned.getCachedRegister()));
+            // Only a successful write shows the register's next version.
+            owned.setCachedRegister(null);
+        }
+        batch.forEach(write -> unwritten.remove(write.owned()));
+        writing = !batch.isEmpty();
+        if (writing) {
+            outage.beginBatch();
+        } else {
+            outage.clearFailure();
+        }
+        return batch;
+    }
+
+    /** Returns whether the witness has answered. Blocks. */
+    private boolean tryWriteBatch(List<Write> batch) {
+        try {
+            int concurrency = batch.stream().allMatch(write -> write.cached() != null) ? 1 : MAX_CONCURRENT_READS;
+            List<Update> updates =
+                    Parallel.map(scheduler, "witness-read", concurrency, batch, this::prepareUpdate).stream()
+                            .flatMap(Optional::stream)
+                            .toList();
+            if (!updates.isEmpty()) {
+                onResponse(
+                        updates,
+                        store.compareAndSet(updates.stream().map(Update::next).toList()));
+            }
+            return true;
+        } catch (CancellationException stopping) {
+            throw stopping;
+        } catch (WitnessUnavailableException failure) {
+            LOG.debug("A write of {} committed positions failed", batch.size(), failure);
+            return false;
+        } catch (RuntimeException | OutOfMemoryError defect) {
+            LOG.error("A write of {} committed positions failed", batch.size(), defect);
+            return false;
+        }
+    }
+
+    /** Returns empty, and fails the waiting commits, if the register rejects the claim. Blocks. */
+    private Optional<Update> prepareUpdate(Write write) {
+        Register register = write.cached();
+        if (register == null) {
+            register = store.readRegister(write.owned().getContainerId());
+            runLocked(_ -> outage.recordResponse());
+        }
+        long restoreCount = write.requested().restoreCount();
+        TakeoverHint position = write.requested().position();
+        if (!register.content().accepts(restoreCount, position)) {
+            runLocked(completions -> write.owned().rejectClaim(write.requested(), completions));
+            return Optional.empty();
+        }
+        return Optional.of(
+                new Update(write, register.withContent(register.content().withPosition(restoreCount, position))));
+    }
+
+    private void onResponse(List<Update> updates, boolean written) {
+        runLocked(completions -> {
+            batchCount++;
+            for (Update update : updates) {
+                OwnedPosition owned = update.write().owned();
+                if (written) {
+                    owned.setCachedRegister(update.next().withNextVersion());
+                    var _ = owned.releaseWaiters(update.write().requested(), completions);
+                } else {
+                    scheduleWrite(owned);
+                }
+            }
+        });
+    }
+
+    /** Repeats a batch that has failed or timed out. */
+    private void endBatch(List<Write> batch, boolean answered) {
+        runLocked(completions -> {
+            outage.endBatch(answered);
+            if (outage.hasFailed()) {
+                batch.forEach(write -> scheduleWrite(write.owned()));
+                releaseDuringOutage(positions.values(), completions);
+            } else if (fallbackLogged) {
+                fallbackLogged = false;
+                LOG.info("The witness in ZooKeeper answers again");
+            }
+        });
+    }
+
+    private synchronized Duration getBatchInterval() {
+        return Comparators.max(store.getWriteInterval(), outage.hasFailed() ? RETRY_DELAY : Duration.ZERO);
+    }
+
+    /** Runs {@code action} with the lock, and then the completions that it has added without the lock. */
+    private void runLocked(Consumer<List<Runnable>> action) {
+        List<Runnable> completions = new ArrayList<>();
+        synchronized (this) {
+            action.accept(completions);
+        }
+        completions.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,9 @@
+package io.epochstore.core.witness;
+
+/**
+ * A node's use of the witness since its start.
+ *
+ * @param batchCount the answered writes of positions
+ * @param fallbackCount the commits that were acknowledged before the witness had recorded them
+ */
+public record WitnessStatus(long batchCount, long fallbackCount) {}

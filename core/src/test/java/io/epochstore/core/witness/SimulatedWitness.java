@@ -1,0 +1,132 @@
+package io.epochstore.core.witness;
+
+import io.epochstore.core.witness.WitnessStore.Register;
+import io.epochstore.runtime.Environment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** The registers of a witness in a simulation. A request and its response each take up to 3 ms. */
+public final class SimulatedWitness {
+    /** What happens to each request. */
+    public enum Condition {
+        AVAILABLE,
+        REFUSING,
+        /** No response arrives until the condition changes. */
+        HANGING,
+        LOSING_RESPONSES
+    }
+
+    private static final Duration HANG_POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final Map<Integer, Register> registers = new HashMap<>();
+    private final List<Runnable> resetListeners = new ArrayList<>();
+    private Condition condition = Condition.AVAILABLE;
+    private Duration writeInterval = Duration.ofMillis(2);
+    private long restoreCount;
+    private long writeCount;
+
+    public NodeWitness startNode(Environment environment) {
+        return NodeWitness.start(new Connection(environment), environment);
+    }
+
+    public void setCondition(Condition condition) {
+        this.condition = condition;
+    }
+
+    public void setWriteInterval(Duration interval) {
+        writeInterval = interval;
+    }
+
+    public void acceptRestore() {
+        restoreCount++;
+    }
+
+    public long getWriteCount() {
+        return writeCount;
+    }
+
+    public WitnessRecord getRecord(int containerId) {
+        return getRegister(containerId).content();
+    }
+
+    public Map<Integer, Register> takeSnapshot() {
+        return Map.copyOf(registers);
+    }
+
+    public void restoreSnapshot(Map<Integer, Register> snapshot) {
+        registers.clear();
+        registers.putAll(snapshot);
+        resetListeners.forEach(Runnable::run);
+    }
+
+    private Register getRegister(int containerId) {
+        return registers.getOrDefault(containerId, new Register(containerId, WitnessRecord.EMPTY, 0));
+    }
+
+    private final class Connection implements WitnessStore {
+        private final Environment environment;
+
+        Connection(Environment environment) {
+            this.environment = environment;
+        }
+
+        @Override
+        public Register readRegister(int containerId) {
+            return executeRequest(() -> getRegister(containerId));
+        }
+
+        @Override
+        public boolean compareAndSet(List<Register> updates) {
+            return executeRequest(() -> {
+                writeCount++;
+                boolean current = updates.stream()
+                        .allMatch(update -> getRegister(update.containerId()).version() == update.version());
+                if (current) {
+                    updates.forEach(update -> registers.put(update.containerId(), update.withNextVersion()));
+                }
+                return current;
+            });
+        }
+
+        @Override
+        public void addResetListener(Runnable listener) {
+            resetListeners.add(listener);
+        }
+
+        @Override
+        public long getRestoreCount() {
+            return restoreCount;
+        }
+
+        @Override
+        public Duration getWriteInterval() {
+            return writeInterval;
+        }
+
+        private <T> T executeRequest(Supplier<T> request) {
+            sleepForLatency();
+            while (condition == Condition.HANGING) {
+                environment.scheduler().sleep(HANG_POLL_INTERVAL);
+            }
+            throwIfInCondition(Condition.REFUSING);
+            T result = request.get();
+            sleepForLatency();
+            throwIfInCondition(Condition.LOSING_RESPONSES);
+            return result;
+        }
+
+        private void throwIfInCondition(Condition failing) {
+            if (condition == failing) {
+                throw new WitnessUnavailableException("the simulated witness is " + condition, null);
+            }
+        }
+
+        private void sleepForLatency() {
+            environment.scheduler().sleep(Duration.ofNanos(environment.random().nextLong(100_000, 3_000_000)));
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.epochstore.server.assignment;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochstore.core.witness.WitnessRecord;
+import io.epochstore.core.witness.WitnessStore;
+import io.epochstore.core.witness.WitnessUnavailableException;
+import io.epochstore.protocol.v1.peer.WitnessedPosition;
+import io.epochstore.server.assignment.ZooKeeperSession.Update;
+import io.epochstore.server.assignment.ZooKeeperSession.Znode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+import org.apache.curator.utils.ZKPaths;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+
+/**
+ * The witness of a cluster: the permanent znode {@code positions/<container>} of each container. Thread-safe. Requests run
+ * on the caller's task, so that no commit waits for the session's request executor.
+ */
+final class PositionZnodes implements WitnessStore {
+    /** All members together. It costs the busiest of three ZooKeeper servers about one core. */
+    private static final int MAX_WRITES_PER_SECOND = 3000;
+
+    private final ZooKeeperSession session;
+    private final String parentPath;
+    private final Supplier<ClusterView> views;
+
+    PositionZnodes(ZooKeeperSession session, String clusterId, Supplier<ClusterView> views) {
+        this.session = session;
+        this.parentPath = ZKPaths.makePath(ClusterZnodes.getClusterPath(clusterId), "positions");
+        this.views = views;
+    }
+
+    @Override
+    public Register readRegister(int containerId) {
+        return executeRequest(() -> {
+            Znode znode = readOrCreate(getPath(containerId));
+            return new Register(containerId, decodeRecord(znode.data()), znode.version());
+        });
+    }
+
+    @Override
+    public boolean compareAndSet(List<Register> registers) {
+        List<Update> updates = registers.stream()
+                .map(register -> new Update(
+                        getPath(register.containerId()), encodeRecord(register.content()), register.version()))
+                .toList();
+        return executeRequest(() -> {
+            try {
+                session.setData(updates);
+                return true;
+            } catch (KeeperException.BadVersionException | KeeperException.NoNodeException _) {
+                return false;
+            }
+        });
+    }
+
+    /** A session can survive the restore of ZooKeeper's data, but a connection cannot. */
+    @Override
+    public void addResetListener(Runnable listener) {
+        session.addConnectionListener(listener);
+    }
+
+    @Override
+    public long getRestoreCount() {
+        return views.get().assignment().getRestoreCount();
+    }
+
+    @Override
+    public Duration getWriteInterval() {
+        return Duration.ofSeconds(views.get().getLiveMembers().size()).dividedBy(MAX_WRITES_PER_SECOND);
+    }
+
+    private Znode readOrCreate(String path) throws Exception {
+        try {
+            return session.getData(path, null);
+        } catch (KeeperException.NoNodeException _) {
+            try {
+                session.create(path, CreateMode.PERSISTENT, ByteString.EMPTY);
+                return new Znode(ByteString.EMPTY, 0);
+            } catch (KeeperException.NodeExistsException _) {
+                return session.getData(path, null);
+            }
+        }
+    }
+
+    private <T> T executeRequest(Callable<T> request) {
+        if (!session.isConnected()) {
+            throw new WitnessUnavailableException("ZooKeeper is unreachable", null);
+        }
+        try {
+            return request.call();
+        } catch (CancellationException stopping) {
+            throw stopping;
+        } catch (Exception failure) {
+            throw new WitnessUnavailableException("ZooKeeper request failed: " + failure.getMessage(), failure);
+        }
+    }
+
+    private String getPath(int containerId) {
+        return parentPath + "/" + containerId;
+    }
+
+    private static ByteString encodeRecord(WitnessRecord content) {
+        return WitnessedPosition.newBuilder()
+                .setPosition(EpochPositions.toPosition(content.position(), content.restoreCount()))
+                .setRevokedEpoch(content.revokedEpoch())
+                .build()
+                .toByteString();
+    }
+
+    private static WitnessRecord decodeRecord(ByteString data) throws InvalidProtocolBufferException {
+        WitnessedPosition stored = WitnessedPosition.parseFrom(data);
+        return new WitnessRecord(
+                stored.getPosition().getRestoreCount(),
+                EpochPositions.toHint(stored.getPosition()),
+                stored.getRevokedEpoch());
+    }
+}

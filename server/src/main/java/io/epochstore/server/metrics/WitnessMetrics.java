@@ -1,0 +1,25 @@
+package io.epochstore.server.metrics;
+
+import io.epochstore.core.witness.NodeWitness;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+
+/** The meters of a node's witness. */
+public record WitnessMetrics(NodeWitness witness) implements MeterBinder {
+    @Override
+    public void bindTo(MeterRegistry registry) {
+        FunctionCounter.builder(
+                        "epochstore.witness.writes",
+                        witness,
+                        source -> source.getStatus().batchCount())
+                .description("Batches of committed positions that were written to ZooKeeper")
+                .register(registry);
+        FunctionCounter.builder(
+                        "epochstore.witness.fallbacks",
+                        witness,
+                        source -> source.getStatus().fallbackCount())
+                .description("Commits that were acknowledged before ZooKeeper had recorded their position")
+                .register(registry);
+    }
+}
