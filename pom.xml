@@ -21,6 +21,7 @@
     <module>runtime</module>
     <module>objectstore</module>
     <module>core</module>
+    <module>backup</module>
     <module>protocol</module>
     <module>client</module>
     <module>server</module>
@@ -109,6 +110,11 @@
       <dependency>
         <groupId>io.epochstore</groupId>
         <artifactId>epochstore-simulator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstore</groupId>
+        <artifactId>epochstore-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -24,6 +24,10 @@
     </dependency>
     <dependency>
       <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
       <artifactId>epochstore-emulator</artifactId>
     </dependency>
     <dependency>

@@ -1,5 +1,7 @@
 package io.epochstore.cli;
 
+import io.epochstore.backup.BackupFailedException;
+
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.client.EpochstoreException;
@@ -72,6 +74,7 @@ final class ErrorReporter implements CommandLine.IExecutionExceptionHandler, Com
             case ContainerException refusal ->
                 refusal.getCode() == ErrorCode.SEGMENT_NOT_FOUND ? ExitCodes.NOT_FOUND : ExitCodes.CONFLICT;
             case CommandFailedException failed -> failed.getExitCode();
+            case BackupFailedException _ -> ExitCodes.CONFLICT;
             case IllegalArgumentException _ -> ExitCodes.INVALID_INPUT;
             default -> failure.getCause() instanceof EpochstoreException cause ? getExitCode(cause) : ExitCodes.FAILURE;
         };

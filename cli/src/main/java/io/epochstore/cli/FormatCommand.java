@@ -81,10 +81,7 @@ final class FormatCommand implements Runnable {
             if (formatted && ifAbsent) {
                 cluster = ClusterRecord.load(buckets, rereader);
             } else {
-                List<String> findings = new ArrayList<>(stores.findUnsafeServers());
-                findings.addAll(stores.findIgnoredChecksums());
-                checkArgument(findings.isEmpty(), "%s", String.join("; ", findings));
-                stores.verifyAtomicCreate();
+                BucketSafetyOption.verifyNewStore(stores);
                 cluster = rereader.rereadOnFailure(
                         () -> ClusterRecord.format(buckets, bucketNames, containerCount, environment.random()));
             }

@@ -1,5 +1,8 @@
 package io.epochstore.cli;
 
+import io.epochstore.cli.backup.BackupCommands;
+import io.epochstore.cli.backup.RestoreCommand;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -39,6 +42,8 @@ public final class Main {
             RepairCommand.class,
             InspectCommand.class,
             ExportCommand.class,
+            BackupCommands.class,
+            RestoreCommand.class,
             DevCommand.class,
             SegmentCommands.class,
             ContainerCommands.class,

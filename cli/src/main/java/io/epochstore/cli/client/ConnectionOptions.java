@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that locate a cluster. */
-final class ConnectionOptions {
+public final class ConnectionOptions {
     private static final Duration MAX_CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
     /** A command has at most one subscription, and a small window slows its catch-up. */
@@ -42,7 +42,7 @@ final class ConnectionOptions {
     @Mixin
     private CredentialOptions credentials;
 
-    EpochstoreClient connectClient() {
+    public EpochstoreClient connectClient() {
         return connectClient(UnaryOperator.identity());
     }
 

@@ -24,6 +24,14 @@ public final class BucketSafetyOption {
             description = "Use a bucket although its server or a setting loses data, leaks space or cannot be read.")
     private boolean unsafeBucketAccepted;
 
+    /** Throws if a bucket of {@code stores}, which may be empty, is on a server that would lose data. No option waives this. Blocks. */
+    public static void verifyNewStore(S3Stores stores) {
+        List<String> findings = new ArrayList<>(stores.findUnsafeServers());
+        findings.addAll(stores.findIgnoredChecksums());
+        checkArgument(findings.isEmpty(), "%s", String.join("; ", findings));
+        stores.verifyAtomicCreate();
+    }
+
     /** Throws if {@code editor} must not give the buckets at {@code uris} to a cluster, and passes it the option. Blocks. */
     public void verifyNewBuckets(BucketEditor editor, List<StoreUri> uris, Environment environment) {
         editor.setUnsafeAccepted(unsafeBucketAccepted);

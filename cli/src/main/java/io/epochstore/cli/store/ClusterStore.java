@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * @param objects consists of all buckets, with bounded retries
  * @param unusableBuckets the added buckets that gave no answer, or not the right identity
  */
-record ClusterStore(
+public record ClusterStore(
         S3Stores stores,
         ObjectStore objects,
         BucketDirectory buckets,
@@ -41,7 +41,7 @@ record ClusterStore(
         implements AutoCloseable {
     private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(10);
 
-    static ClusterStore open(StoreOption option, String clientName) {
+    public static ClusterStore open(StoreOption option, String clientName) {
         return open(option, clientName, StoreSession.DEFAULT_STANDALONE_CONNECTIONS);
     }
 

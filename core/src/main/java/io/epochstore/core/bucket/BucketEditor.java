@@ -177,14 +177,7 @@ public final class BucketEditor {
         var _ = updateRecord((base, buckets) -> {
             for (int index : indexes.stream().distinct().sorted().toList()) {
                 if (index == base.formatBucketCount() + buckets.size() && isCopy()) {
-                    buckets.add(new AddedBucket(
-                            new UUID(0, index),
-                            Role.CHUNK,
-                            State.RETIRED,
-                            UNKNOWN_URI,
-                            originCheck.readOrigin(),
-                            establishStoreId(base, /* mayTakeOver= */ false, Status::verifyKnown),
-                            /* unsafeAccepted= */ false));
+                    buckets.add(createRetiredEntry(base, index));
                     continue;
                 }
                 AddedBucket entry = requireAddedBucket(base, index);
@@ -201,6 +194,26 @@ public final class BucketEditor {
         if (isCopy()) {
             var _ = createCitedRecords();
         }
+    }
+
+    /** Records the unused indexes below {@code endIndex} as retired, so that the next added bucket of a restored store gets that index. */
+    public void skipIndexesBelow(int endIndex) {
+        var _ = updateRecord((base, buckets) -> {
+            for (int index = base.getBucketCount(); index < endIndex; index++) {
+                buckets.add(createRetiredEntry(base, index));
+            }
+        });
+    }
+
+    private AddedBucket createRetiredEntry(BucketRecord base, int index) {
+        return new AddedBucket(
+                new UUID(0, index),
+                Role.CHUNK,
+                State.RETIRED,
+                UNKNOWN_URI,
+                originCheck.readOrigin(),
+                establishStoreId(base, /* mayTakeOver= */ false, Status::verifyKnown),
+                /* unsafeAccepted= */ false);
     }
 
     /**

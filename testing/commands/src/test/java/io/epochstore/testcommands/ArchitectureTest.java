@@ -56,11 +56,12 @@ class ArchitectureTest {
     @CsvSource(delimiter = '|', textBlock = """
                     runtime     | objectstore simulator core protocol client server emulator harness cli
                     objectstore | simulator core protocol client server emulator harness cli
-                    core        | simulator protocol client server emulator harness cli objectstore.s3
+                    core        | simulator backup protocol client server emulator harness cli objectstore.s3
+                    backup      | simulator protocol client server emulator harness cli objectstore.s3
                     protocol    | runtime objectstore simulator core client server emulator harness cli
                     client      | runtime objectstore simulator core server emulator harness cli
                     emulator    | objectstore simulator core protocol client server harness cli
-                    server      | simulator client emulator harness cli
+                    server      | simulator backup client emulator harness cli
                     cli         | simulator harness verifier testcommands
                     harness     | simulator server verifier cli
                     verifier    | simulator core server cli harness.load harness.trace harness.verify harness.fault
@@ -110,6 +111,11 @@ class ArchitectureTest {
     @Test
     void coreIsDeterministic() {
         createDeterminismRule("core").check(CLASSES);
+    }
+
+    @Test
+    void backupIsDeterministic() {
+        createDeterminismRule("backup").check(CLASSES);
     }
 
     @Test

@@ -44,7 +44,12 @@ public record ClusterRecord(UUID clusterId, int containerCount, List<String> buc
         checkArgument(
                 buckets.size() == bucketNames.size(), "%s buckets have %s names", buckets.size(), bucketNames.size());
         var proposal = new ClusterRecord(new UUID(random.nextLong(), random.nextLong()), containerCount, bucketNames);
-        return new ClusterBuckets(buckets, Rereader.NONE).format(proposal);
+        return proposal.formatBuckets(buckets);
+    }
+
+    /** Like {@link #format}, but proposes this record. Returns the stored one, which differs if the buckets were formatted. */
+    public ClusterRecord formatBuckets(List<? extends ObjectStore> buckets) {
+        return new ClusterBuckets(buckets, Rereader.NONE).format(this);
     }
 
     /**

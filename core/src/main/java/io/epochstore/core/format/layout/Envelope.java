@@ -45,7 +45,8 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
                 new BinaryWriter().writeBoolean(true).toByteArray());
     }
 
-    static byte[] encode(ObjectKind kind, UUID clusterId, String key, byte[] body) {
+    /** Returns {@code body} framed as an object that belongs to no container. */
+    public static byte[] encode(ObjectKind kind, UUID clusterId, String key, byte[] body) {
         var identity = new BinaryWriter().writeVarInt(kind == ObjectKind.EPOCH ? Format.VERSION : Format.FIRST_VERSION);
         kind.writeTo(identity);
         identity.writeUuid(clusterId).writeString(key);
@@ -79,7 +80,8 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
         return decode(key.kind(), clusterId, key.format(), bytes);
     }
 
-    static BinaryReader decode(ObjectKind kind, UUID clusterId, String key, byte[] bytes) {
+    /** Like {@link #decode(UUID, ChunkKey, byte[])}, for an object that belongs to no container. */
+    public static BinaryReader decode(ObjectKind kind, UUID clusterId, String key, byte[] bytes) {
         return parse(clusterId, key, bytes).requireKind(kind);
     }
 
@@ -119,7 +121,8 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
         return envelope;
     }
 
-    static Envelope parse(String key, byte[] bytes) {
+    /** Verifies an envelope whose cluster and kind are not yet known. */
+    public static Envelope parse(String key, byte[] bytes) {
         BinaryReader reader = BinaryReader.verifyChecksum(key, bytes, 0, readLength(key, bytes));
         reader.skipBytes(PREFIX_BYTES);
         int version = reader.readVarInt();

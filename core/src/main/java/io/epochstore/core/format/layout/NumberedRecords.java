@@ -10,8 +10,8 @@ import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 
 /** Permanent objects of one kind, with consecutive numbers from 1. Thread-safe; every call blocks. */
-record NumberedRecords(ObjectStore objects, UUID clusterId, ObjectKind kind, String keyPrefix) {
-    String formatKey(int number) {
+public record NumberedRecords(ObjectStore objects, UUID clusterId, ObjectKind kind, String keyPrefix) {
+    public String formatKey(int number) {
         return keyPrefix + number;
     }
 
@@ -19,7 +19,7 @@ record NumberedRecords(ObjectStore objects, UUID clusterId, ObjectKind kind, Str
      * Returns 0 if there is no record. One 404 proves nothing, and a record may be lost, so the end of the sequence is
      * read again, and so is the number after it.
      */
-    int findLatestNumber() {
+    public int findLatestNumber() {
         IntPredicate exists = number -> objects.exists(formatKey(number));
         int latestNumber = 0;
         while (true) {
@@ -48,13 +48,13 @@ record NumberedRecords(ObjectStore objects, UUID clusterId, ObjectKind kind, Str
                 .orElse(0);
     }
 
-    void createIfAbsent(int number, BinaryWriter body) {
+    public void createIfAbsent(int number, BinaryWriter body) {
         String key = formatKey(number);
         objects.create(key, Unpooled.wrappedBuffer(Envelope.encode(kind, clusterId, key, body.toByteArray())));
     }
 
     /** Returns the verified body of the record at {@code key}, or empty if it is absent. */
-    Optional<BinaryReader> readBody(String key) {
+    public Optional<BinaryReader> readBody(String key) {
         return objects.readBytes(key, ByteRange.all()).map(bytes -> Envelope.decode(kind, clusterId, key, bytes));
     }
 }

@@ -18,6 +18,10 @@ public enum ObjectKind {
     OWNER(13),
     FENCE(14),
     PROGRESS(15),
+    BACKUP_REPOSITORY(16),
+    BACKUP_CATALOG(17),
+    BACKUP_MANIFEST(18),
+    RESTORE_INTENT(19),
     HISTORY(20);
 
     private final int code;

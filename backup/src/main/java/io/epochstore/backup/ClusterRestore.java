@@ -1,0 +1,240 @@
+package io.epochstore.backup;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
+import io.epochstore.backup.copy.ChunkCopier;
+import io.epochstore.backup.copy.ChunkReference;
+import io.epochstore.backup.copy.CopySettings;
+import io.epochstore.backup.copy.Progress;
+import io.epochstore.backup.copy.StoredVersion;
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Manifest;
+import io.epochstore.backup.repository.Repository;
+import io.epochstore.core.bucket.BucketEditor;
+import io.epochstore.core.bucket.MonitoredBuckets;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.KeyListing;
+import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.layout.RetentionPause;
+import io.epochstore.core.format.layout.RetentionPauseRecords;
+import io.epochstore.core.format.metadata.GarbageRow;
+import io.epochstore.core.format.metadata.PinRow;
+import io.epochstore.core.format.metadata.PinnedVersion;
+import io.epochstore.core.history.HistoryReport;
+import io.epochstore.core.history.IdRenewal;
+import io.epochstore.core.history.NewHistory;
+import io.epochstore.core.recovery.HistoryBoundary;
+import io.epochstore.core.recovery.RecoveredState;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.scheduler.StoreSession;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Parallel;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+/**
+ * Turns empty buckets into a cluster with the content of a backup. Every container starts a new history. One task uses it;
+ * methods block.
+ *
+ * <p>The containers are reserved before the cluster record exists, and each is committed after all chunks are copied. A node
+ * therefore serves none that is incomplete. An interrupted restore is continued by another, which changes no committed container.
+ */
+public final class ClusterRestore {
+    private static final String AUTHOR = "restore";
+    private static final Duration BUCKET_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Repository repository;
+    private final RestoreTarget target;
+    private final Environment environment;
+    private final List<ObjectStore> retryingBuckets;
+    private final ClusterRecord cluster;
+    private final Progress progress;
+    private final ChunkCopier copier;
+
+    /** {@code containers} omits those that an earlier attempt has committed. */
+    public record Result(Backup backup, List<HistoryReport> containers) {}
+
+    private record PendingContainer(StoredVersion version, NewHistory history) {}
+
+    public ClusterRestore(Repository repository, RestoreTarget target, CopySettings settings, Progress progress) {
+        Repository.Identity identity = repository.getIdentity();
+        checkArgument(
+                target.formatBuckets().size() == identity.formatBucketCount(),
+                "the cluster has %s format buckets, but --store lists %s; several may be prefixes of one bucket",
+                identity.formatBucketCount(),
+                target.formatBuckets().size());
+        checkArgument(
+                BucketEditor.LOG_BUCKET_COUNTS.contains(target.logUris().size()),
+                "--log-store must list 1 or 3 buckets, but lists %s",
+                target.logUris().size());
+        this.repository = repository;
+        this.target = target;
+        this.progress = progress;
+        environment = repository.getEnvironment();
+        retryingBuckets = target.formatBuckets().stream()
+                .<ObjectStore>map(bucket -> StoreSession.openStandalone(bucket, environment, RetryPolicy.BOUNDED))
+                .toList();
+        cluster = new ClusterRecord(
+                identity.clusterId(),
+                identity.containerCount(),
+                target.formatBuckets().stream().map(ObjectStore::getUri).toList());
+        copier = new ChunkCopier(identity.clusterId(), environment, settings, progress);
+    }
+
+    /** Returns the id of the backup whose restore into the target has begun. */
+    public Optional<Long> findBegunBackupId() {
+        return RestoreIntent.read(retryingBuckets.getFirst(), cluster.clusterId(), environment).map(RestoreIntent::backupId);
+    }
+
+    /** Restores {@code backup}, with retention paused so that its oldest bytes do not expire at once. */
+    public Result restoreBackup(Backup backup) {
+        checkArgument(
+                target.addedChunkUris().size() == backup.addedChunkBuckets().size(),
+                "backup %s has %s added chunk buckets, but --added-store lists %s",
+                backup.backupId(),
+                backup.addedChunkBuckets().size(),
+                target.addedChunkUris().size());
+        claimTarget(backup);
+        var buckets = new MonitoredBuckets(cluster, target.formatBuckets(), target.connector(), environment);
+        buckets.loadRecord();
+        ObjectStore objects = buckets.openRetryingStore();
+        List<PendingContainer> pending = mapContainers(
+                        repository.listContainerIds(),
+                        containerId -> reserveContainer(
+                                backup,
+                                new ContainerStore(objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment))))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        if (pending.isEmpty()) {
+            throw new BackupFailedException("the restore of backup %s into %s is already complete; another restore needs empty buckets"
+                    .formatted(backup.backupId(), cluster.bucketNames().getFirst()));
+        }
+        createCluster(backup);
+        buckets.loadRecord();
+        List<Integer> unusableBuckets = buckets.findUnusableBuckets(BUCKET_TIMEOUT);
+        checkState(unusableBuckets.isEmpty(), "the added buckets %s are unreachable", unusableBuckets);
+        new RetentionPauseRecords(objects, cluster.clusterId()).writeIfNewer(new RetentionPause(true, 1));
+        forEachVersion(pending, version -> version.scanChunks().forEach(chunk -> progress.addPlanned(chunk.sizeBytes())));
+        forEachVersion(pending, version -> copyChunks(version, objects, buckets.getRecord()));
+        return new Result(backup, mapContainers(pending, this::commitContainer));
+    }
+
+    private void claimTarget(Backup backup) {
+        ObjectStore firstBucket = retryingBuckets.getFirst();
+        if (findBegunBackupId().isEmpty()) {
+            List<ObjectStore> allBuckets = Stream.concat(
+                            retryingBuckets.stream(),
+                            Stream.concat(target.addedChunkUris().stream(), target.logUris().stream())
+                                    .map(uri -> target.connector().openRetryingBucket(uri, environment)))
+                    .toList();
+            checkArgument(
+                    allBuckets.stream().map(ObjectStore::getUri).distinct().count() == allBuckets.size(),
+                    "a bucket is listed twice; give each its own prefix");
+            for (ObjectStore bucket : allBuckets) {
+                KeyListing.streamKeys(bucket, "").filter(key -> !ProbeObjects.isProbeKey(key)).findFirst().ifPresent(key -> {
+                    throw new IllegalArgumentException(
+                            "%s has the object '%s'; a restore needs empty buckets".formatted(bucket.getName(), key));
+                });
+            }
+        }
+        RestoreIntent intent = RestoreIntent.of(backup).establish(firstBucket, cluster.clusterId(), environment);
+        checkArgument(
+                intent.equals(RestoreIntent.of(backup)),
+                "%s holds a restore of another backup, with id %s; a restore needs empty buckets",
+                firstBucket.getName(),
+                intent.backupId());
+    }
+
+    /** Returns empty if an earlier or concurrent attempt has committed the container. */
+    private Optional<PendingContainer> reserveContainer(Backup backup, ContainerStore store) {
+        if (!HistoryBoundary.readFirstRecords(store).isEmpty()) {
+            return Optional.empty();
+        }
+        StoredVersion version = StoredVersion.read(repository, backup, store.containerId());
+        NewHistory history = NewHistory.begin(store, environment, AUTHOR, version.getManifest().version().epoch());
+        Optional<RecoveredState> served = history.recoverEndedEpoch();
+        // The container was committed since the first read, and may already have acknowledged appends.
+        served.ifPresent(state -> history.commit(state, IdRenewal.NONE, _ -> {}));
+        return served.isPresent() ? Optional.empty() : Optional.of(new PendingContainer(version, history));
+    }
+
+    /** Keys and checksums contain bucket indexes, so each added chunk bucket gets the index that it had. */
+    private void createCluster(Backup backup) {
+        ClusterRecord stored = Rereader.withBackoff(environment).rereadOnFailure(() -> cluster.formatBuckets(retryingBuckets));
+        checkArgument(stored.clusterId().equals(cluster.clusterId()), "the store has been formatted as cluster %s", stored.clusterId());
+        var editor = new BucketEditor(stored, retryingBuckets, target.connector(), environment);
+        target.prepareEditor().accept(editor);
+        for (int position = 0; position < target.addedChunkUris().size(); position++) {
+            int index = backup.addedChunkBuckets().get(position);
+            String uri = target.addedChunkUris().get(position);
+            editor.skipIndexesBelow(index);
+            BucketRecord buckets = editor.readRecord().getBucketCount() > index
+                    ? editor.readRecord()
+                    : editor.changeBuckets(BucketRecord.Role.CHUNK, List.of(uri), List.of());
+            String recordedUri = buckets.findAddedBucket(index).orElseThrow().uri();
+            checkArgument(recordedUri.equals(uri), "this restore began with bucket %s at %s, not at %s", index, recordedUri, uri);
+        }
+        if (!target.logUris().isEmpty()) {
+            editor.changeBuckets(BucketRecord.Role.LOG, target.logUris(), List.of());
+        }
+    }
+
+    private void copyChunks(StoredVersion version, ObjectStore objects, BucketRecord buckets) {
+        Manifest manifest = version.getManifest();
+        Set<ChunkKey> damagedKeys = new HashSet<>(manifest.damagedKeys());
+        copier.forEachChunk(version.scanChunks(), chunk -> {
+            ChunkKey key = chunk.key();
+            if (key.bucket() != ChunkKey.HASHED && damagedKeys.contains(key) && !buckets.listInUse().contains(key.bucket())) {
+                return;
+            }
+            try {
+                copier.copyChunk(key, repository.openChunks(manifest.generation()), objects);
+            } catch (CorruptObjectException failure) {
+                if (!damagedKeys.contains(key)) {
+                    throw failure;
+                }
+                copier.salvageChunk(key, repository.openDamagedChunks(manifest.generation()), objects);
+            }
+        });
+    }
+
+    /** The target has no marked chunk and no earlier version, so the marks and the pins of backups are dropped. */
+    private HistoryReport commitContainer(PendingContainer container) {
+        PinnedVersion version = container.version().getManifest().version();
+        return container.history().commit(version.tables(), version.epoch(), IdRenewal.ALL, rows -> {
+            List<GarbageRow> marks = rows.scanGarbage().toList();
+            if (!marks.isEmpty()) {
+                rows.removeGarbage(marks);
+            }
+            rows.scanPins().filter(pin -> pin.holder() == PinRow.Holder.BACKUP).toList().forEach(pin -> rows.releasePin(pin.pinId()));
+        });
+    }
+
+    private void forEachVersion(List<PendingContainer> containers, Consumer<StoredVersion> action) {
+        Parallel.forEach(
+                environment.scheduler(),
+                "restore-container",
+                BackupCreator.MAX_CONCURRENT_CONTAINERS,
+                containers,
+                container -> action.accept(container.version()));
+    }
+
+    private <T, R> List<R> mapContainers(List<T> inputs, Function<T, R> function) {
+        return Parallel.map(environment.scheduler(), "restore-container", BackupCreator.MAX_CONCURRENT_CONTAINERS, inputs, function);
+    }
+}

@@ -1,0 +1,95 @@
+package io.epochstore.backup;
+
+import io.epochstore.core.format.layout.BinaryReader;
+import io.epochstore.core.format.metadata.PinnedVersion;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Parallel;
+import io.epochstore.runtime.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.IntConsumer;
+import org.slf4j.LoggerFactory;
+
+/** The pins of one attempt, which a task renews until they are released. Thread-safe; methods block. */
+final class PinLease implements AutoCloseable {
+    private static final int RENEWALS_PER_TIMEOUT = 4;
+
+    /** Each pin starts a checkpoint, so a higher limit would disturb appends. */
+    private static final int MAX_CONCURRENT_REQUESTS = 16;
+
+    private final SourceCluster source;
+    private final Scheduler scheduler;
+    private final Duration timeout;
+    private final long pinId;
+    private final Set<Integer> pinnedContainerIds = new ConcurrentSkipListSet<>();
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+    PinLease(SourceCluster source, Environment environment, Duration timeout) {
+        this.source = source;
+        this.scheduler = environment.scheduler();
+        this.timeout = timeout;
+        // JSON readers that use doubles keep 53 bits.
+        pinId = environment.random().nextLong(1, 1L << 53);
+        scheduler.start("renew-pins", () -> {
+            while (!scheduler.awaitCompletion(closed, timeout.dividedBy(RENEWALS_PER_TIMEOUT))) {
+                forEachPin(containerId -> source.renewPin(containerId, pinId));
+            }
+        });
+    }
+
+    /** Returns a version of each of {@code containerIds} that contains everything acknowledged before the call. */
+    List<PinnedVersion> pinContainers(List<Integer> containerIds, String reason) {
+        return Parallel.map(scheduler, "create-pin", MAX_CONCURRENT_REQUESTS, containerIds, containerId -> {
+            if (closed.isDone()) {
+                throw new BackupFailedException("the backup was cancelled");
+            }
+            // A request that fails may still have created the pin.
+            pinnedContainerIds.add(containerId);
+            byte[] version = source.createPin(containerId, pinId, timeout, reason);
+            return PinnedVersion.readFrom(new BinaryReader("pin " + pinId, version), containerId);
+        });
+    }
+
+    /** Throws unless the pin of {@code containerId} has lasted until this call, so that the collector cannot explain an earlier absence. */
+    void verifyPin(int containerId) {
+        if (!source.renewPin(containerId, pinId)) {
+            throw new BackupFailedException(
+                    "pin %s of container %s has expired or was released; run the command again, which keeps the copied chunks"
+                            .formatted(pinId, containerId));
+        }
+    }
+
+    void releasePin(int containerId) {
+        if (pinnedContainerIds.remove(containerId)) {
+            sendRequest(containerId, _ -> source.releasePin(containerId, pinId));
+        }
+    }
+
+    @Override
+    public void close() {
+        closed.complete(null);
+        forEachPin(this::releasePin);
+    }
+
+    private void forEachPin(IntConsumer request) {
+        Parallel.forEach(
+                scheduler,
+                "update-pin",
+                MAX_CONCURRENT_REQUESTS,
+                List.copyOf(pinnedContainerIds),
+                containerId -> sendRequest(containerId, request));
+    }
+
+    /** A failure is harmless: a pin that is not released expires, and one that is not renewed can only fail the attempt. */
+    private void sendRequest(int containerId, IntConsumer request) {
+        try {
+            request.accept(containerId);
+        } catch (RuntimeException failure) {
+            LoggerFactory.getLogger(PinLease.class)
+                    .warn("Cannot renew or release pin {} of container {}: {}", pinId, containerId, failure.getMessage());
+        }
+    }
+}

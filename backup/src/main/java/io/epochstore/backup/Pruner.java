@@ -1,0 +1,180 @@
+package io.epochstore.backup;
+
+import com.google.common.collect.Iterators;
+import io.epochstore.backup.copy.ChunkReference;
+import io.epochstore.backup.copy.StoredVersion;
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Catalog;
+import io.epochstore.backup.repository.ChunkDirectory;
+import io.epochstore.backup.repository.Repository;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Parallel;
+import io.epochstore.runtime.Scheduler;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+import io.epochstore.backup.repository.Repository.StoredChunk;
+import io.epochstore.backup.repository.Repository.StoredManifest;
+
+/**
+ * Drops backups, and deletes the objects that no other needs. It may run beside backups and other prunes. Methods block.
+ *
+ * <p>A chunk is deleted only if no retained backup references it, and a published one proves that no later backup can. A DELETE
+ * is therefore safe at any later time.
+ */
+public final class Pruner {
+    private final Repository repository;
+    private final Scheduler scheduler;
+    private final AtomicLong deletedChunkCount = new AtomicLong();
+
+    /** {@code sweepPending} is true if uploads of interrupted backups may remain until a prune that follows the next backup. */
+    public record Result(List<Long> droppedBackupIds, long deletedChunkCount, boolean sweepPending) {}
+
+    public Pruner(Repository repository) {
+        this.repository = repository;
+        scheduler = repository.getEnvironment().scheduler();
+    }
+
+    /** Returns the number of chunks deleted so far. Thread-safe; does not block. */
+    public long getDeletedChunkCount() {
+        return deletedChunkCount.get();
+    }
+
+    /**
+     * Drops the backups that {@code selectObsolete} returns for the retained ones, and completes any interrupted prune.
+     *
+     * @param forcesSweep whether to list the repository even if the catalog shows no interrupted backup
+     */
+    public Result pruneBackups(UnaryOperator<List<Backup>> selectObsolete, boolean forcesSweep) {
+        // The catalog changes first, so that no retained backup ever lacks an object.
+        Catalog catalog = repository
+                .updateCatalog(current -> Optional.of(selectObsolete.apply(current.backups()))
+                        .filter(obsolete -> !obsolete.isEmpty())
+                        .map(current::dropBackups))
+                .orElseGet(repository::readCatalog);
+        boolean areDiffsComplete = catalog.dropped().isEmpty()
+                || !Parallel.map(
+                                scheduler,
+                                "prune-container",
+                                BackupCreator.MAX_CONCURRENT_CONTAINERS,
+                                repository.listContainerIds(),
+                                containerId -> tryDeleteDropped(catalog, containerId))
+                        .contains(false);
+        boolean needsSweep = forcesSweep || !areDiffsComplete || !catalog.attemptNumbers().isEmpty();
+        boolean isSwept = needsSweep && trySweep(catalog);
+        List<Backup> deleted = areDiffsComplete || isSwept ? catalog.dropped() : List.of();
+        if (isSwept || !deleted.isEmpty()) {
+            deleted.forEach(backup -> repository.deleteObjects(repository.listContainerIds().stream()
+                    .map(containerId -> Repository.formatManifestKey(backup.attemptNumber(), containerId))
+                    .toList()));
+            var _ = repository.updateCatalog(
+                    current -> Optional.of(current.completePrune(deleted, isSwept ? catalog.attemptNumbers() : List.of())));
+        }
+        return new Result(catalog.dropped().stream().map(Backup::backupId).toList(), deletedChunkCount.get(), needsSweep && !isSwept);
+    }
+
+    /** Returns false if an interrupted or concurrent prune has deleted a table or manifest that a diff needs. */
+    private boolean tryDeleteDropped(Catalog catalog, int containerId) {
+        List<Backup> backups = Stream.concat(catalog.backups().stream(), catalog.dropped().stream())
+                .sorted(Comparator.comparingLong(Backup::backupId))
+                .toList();
+        Set<Backup> dropped = new HashSet<>(catalog.dropped());
+        Optional<Backup> previousRetained = Optional.empty();
+        try {
+            for (int index = 0; index < backups.size(); index++) {
+                if (dropped.contains(backups.get(index))) {
+                    deleteVersion(
+                            StoredVersion.read(repository, backups.get(index), containerId),
+                            previousRetained.map(backup -> StoredVersion.read(repository, backup, containerId)),
+                            StoredVersion.read(repository, backups.get(index + 1), containerId));
+                } else {
+                    previousRetained = Optional.of(backups.get(index));
+                }
+            }
+            return true;
+        } catch (CorruptObjectException _) {
+            return false;
+        }
+    }
+
+    /**
+     * Deletes the chunks whose last backup is {@code version}. The backups that reference a chunk are consecutive, so only the
+     * closest retained one before it can still need any of them.
+     */
+    private void deleteVersion(StoredVersion version, Optional<StoredVersion> previousRetained, StoredVersion next) {
+        int generation = version.getManifest().generation();
+        boolean isContinued = next.getManifest().generation() == generation;
+        Predicate<ChunkKey> isNeeded = key -> previousRetained
+                .filter(previous -> previous.getManifest().generation() == generation && previous.isReferenced(key))
+                .isPresent();
+        // The tables come last, since the scan reads them.
+        deleteChunks(generation, isContinued ? version.listDataChunksNotIn(next).stream() : version.scanDataChunks(), isNeeded);
+        repository.deleteObjects(version.getManifest().damagedKeys().stream()
+                .filter(key -> !isNeeded.test(key) && !(isContinued && next.getManifest().damagedKeys().contains(key)))
+                .map(key -> repository.openDamagedChunks(generation).formatPath(key.format()))
+                .toList());
+        deleteChunks(generation, (isContinued ? version.listTablesNotIn(next) : version.listTables()).stream(), isNeeded);
+    }
+
+    private void deleteChunks(int generation, Stream<ChunkReference> chunks, Predicate<ChunkKey> isNeeded) {
+        ChunkDirectory directory = repository.openChunks(generation);
+        chunks.map(ChunkReference::key)
+                .filter(isNeeded.negate())
+                .map(key -> directory.formatPath(key.format()))
+                .gather(Gatherers.windowFixed(ObjectStore.MAX_DELETE_KEYS))
+                .forEach(this::deletePaths);
+    }
+
+    /**
+     * Lists the repository, and deletes what interrupted backups and prunes have left. Returns false if it had to stop, because an
+     * unreferenced chunk may be part of the next backup, or another prune has dropped a backup that it read.
+     */
+    private boolean trySweep(Catalog initial) {
+        if (!initial.areAttemptsSuperseded()) {
+            return false;
+        }
+        var references = new RetainedReferences(repository);
+        try {
+            for (Iterator<List<StoredChunk>> pages = Iterators.partition(repository.listChunks().iterator(), ObjectStore.MAX_DELETE_KEYS);
+                    pages.hasNext(); ) {
+                List<StoredChunk> page = pages.next();
+                // Only a catalog that follows the listing has registered every attempt that uploaded a listed chunk.
+                Catalog catalog = repository.readCatalog();
+                if (!catalog.areAttemptsSuperseded()) {
+                    return false;
+                }
+                deletePaths(page.stream().filter(chunk -> !references.isNeeded(chunk, catalog)).map(StoredChunk::path).toList());
+            }
+        } catch (CorruptObjectException failure) {
+            if (repository.readCatalog().backups().containsAll(references.listReadBackups())) {
+                throw failure;
+            }
+            return false;
+        }
+        Set<Integer> retainedAttempts = initial.backups().stream().map(Backup::attemptNumber).collect(Collectors.toSet());
+        repository.deleteObjects(repository
+                .listManifests()
+                .filter(manifest -> manifest.attemptNumber() <= initial.backups().getLast().baseNumber()
+                        && !retainedAttempts.contains(manifest.attemptNumber()))
+                .map(StoredManifest::path)
+                .toList());
+        return true;
+    }
+
+    private void deletePaths(List<String> paths) {
+        repository.deleteObjects(paths);
+        deletedChunkCount.addAndGet(paths.size());
+    }
+}

@@ -1,0 +1,186 @@
+package io.epochstore.backup.copy;
+
+import com.google.common.base.Throwables;
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Parallel;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Reads, verifies and writes whole chunks, within one memory budget and rate. Thread-safe; methods block. */
+public final class ChunkCopier {
+    /** Every chunk is charged at least the budget divided by this, which bounds the tasks and connections for small ones. */
+    private static final int MAX_CONCURRENT_CHUNKS = 192;
+
+    private static final int MAX_CONCURRENT_PARTS = 8;
+
+    private final UUID clusterId;
+    private final Environment environment;
+    private final Scheduler scheduler;
+    private final Rereader rereader;
+    private final CopySettings settings;
+    private final MemoryBudget budget;
+    private final Progress progress;
+
+    /** The time on the monotonic clock before which no further read may start. */
+    private final AtomicLong nextReadNanos;
+
+    public ChunkCopier(UUID clusterId, Environment environment, CopySettings settings, Progress progress) {
+        this.clusterId = clusterId;
+        this.environment = environment;
+        this.settings = settings;
+        this.progress = progress;
+        scheduler = environment.scheduler();
+        rereader = Rereader.withBackoff(environment);
+        budget = MemoryBudget.createStandalone(settings.memoryBytes());
+        nextReadNanos = new AtomicLong(environment.clock().nanoTime());
+    }
+
+    /**
+     * Runs {@code action} for each of {@code chunks} in parallel, with the chunk's size charged to the budget. After a failure no
+     * further one starts, and the failure is thrown once the running ones have ended.
+     */
+    public void forEachChunk(Stream<ChunkReference> chunks, Consumer<ChunkReference> action) {
+        var failure = new AtomicReference<Throwable>();
+        var runningCount = new AtomicInteger(1);
+        var finished = new CompletableFuture<Void>();
+        Runnable finishOne = () -> {
+            if (runningCount.decrementAndGet() == 0) {
+                finished.complete(null);
+            }
+        };
+        try {
+            for (Iterator<ChunkReference> remaining = chunks.iterator(); failure.get() == null && remaining.hasNext(); ) {
+                ChunkReference chunk = remaining.next();
+                long chargedBytes = Math.clamp(chunk.sizeBytes(), settings.memoryBytes() / MAX_CONCURRENT_CHUNKS, settings.memoryBytes());
+                budget.acquireBlocking(chargedBytes, scheduler);
+                runningCount.incrementAndGet();
+                CompletableFuture<Void> task = scheduler.forkAction("copy-chunk", () -> action.accept(chunk));
+                Futures.addListener(task, () -> {
+                    Futures.addCallback(task, _ -> progress.addFinished(chunk.sizeBytes()), cause -> failure.compareAndSet(null, cause));
+                    budget.release(chargedBytes);
+                    finishOne.run();
+                });
+            }
+        } finally {
+            finishOne.run();
+            scheduler.awaitCompletion(finished);
+        }
+        Throwable cause = failure.get();
+        if (cause != null) {
+            Throwables.throwIfUnchecked(cause);
+            throw new IllegalStateException(cause);
+        }
+    }
+
+    /**
+     * Copies {@code key}, unless {@code target} has it from an earlier attempt.
+     *
+     * @throws CorruptObjectException if it stays absent or corrupt in {@code source}
+     */
+    public void copyChunk(ChunkKey key, ObjectStore source, ObjectStore target) {
+        if (target.exists(key.format())) {
+            scheduler.await(target.syncObject(key.format(), scheduler));
+        } else {
+            replaceChunk(key, source, target, () -> {});
+        }
+    }
+
+    /** Like {@link #copyChunk}, but runs {@code deleteTarget} between the verification and the PUT. */
+    public void replaceChunk(ChunkKey key, ObjectStore source, ObjectStore target, Runnable deleteTarget) {
+        try (LoadedChunk chunk = loadVerified(key, source)) {
+            deleteTarget.run();
+            storeChunk(chunk, target);
+        }
+    }
+
+    /** Copies {@code key} without verification, if it is readable. Its intact blocks then remain usable. */
+    public void salvageChunk(ChunkKey key, ObjectStore source, ObjectStore target) {
+        if (!target.exists(key.format())) {
+            try (LoadedChunk chunk = loadChunk(key, source)) {
+                storeChunk(chunk, target);
+            } catch (CorruptObjectException _) {
+                // The caller has already reported the key as damaged.
+            }
+        }
+    }
+
+    /** Throws {@link CorruptObjectException} if {@code key} stays absent or corrupt in {@code source}. */
+    public void verifyChunk(ChunkKey key, ObjectStore source) {
+        try (LoadedChunk chunk = loadVerified(key, source)) {
+            progress.addTransferred(chunk.bytes().readableBytes());
+        }
+    }
+
+    private void storeChunk(LoadedChunk chunk, ObjectStore target) {
+        target.create(chunk.key().format(), chunk.bytes());
+        progress.addTransferred(chunk.bytes().readableBytes());
+    }
+
+    private LoadedChunk loadVerified(ChunkKey key, ObjectStore source) {
+        return rereader.rereadOnFailure(() -> {
+            LoadedChunk chunk = loadChunk(key, source);
+            try {
+                chunk.verifyContent(clusterId, scheduler);
+                return chunk;
+            } catch (RuntimeException failure) {
+                chunk.close();
+                throw failure;
+            }
+        });
+    }
+
+    private LoadedChunk loadChunk(ChunkKey key, ObjectStore source) {
+        ObjectContent firstPart = readPart(key, source, 0);
+        var parts = new ByteBuf[Math.toIntExact(Math.max(1, Math.ceilDiv(firstPart.objectSize(), settings.partBytes())))];
+        parts[0] = firstPart.bytes();
+        try {
+            Parallel.forEach(
+                    scheduler,
+                    "read-part",
+                    MAX_CONCURRENT_PARTS,
+                    IntStream.range(1, parts.length).boxed().toList(),
+                    index -> parts[index] = readPart(key, source, index).bytes());
+        } catch (RuntimeException failure) {
+            Arrays.stream(parts).filter(Objects::nonNull).forEach(ByteBuf::release);
+            throw failure;
+        }
+        return new LoadedChunk(key, Unpooled.wrappedBuffer(Integer.MAX_VALUE, parts));
+    }
+
+    private ObjectContent readPart(ChunkKey key, ObjectStore source, int index) {
+        ObjectContent part = source.read(key.format(), ByteRange.of((long) index * settings.partBytes(), settings.partBytes()))
+                .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "the version references it"));
+        limitRate(part.bytes().readableBytes());
+        return part;
+    }
+
+    private void limitRate(int sizeBytes) {
+        if (settings.maxBytesPerSecond() > 0) {
+            long nowNanos = environment.clock().nanoTime();
+            long costNanos = sizeBytes * 1_000_000_000L / settings.maxBytesPerSecond();
+            long endNanos = nextReadNanos.updateAndGet(previous -> Math.max(previous, nowNanos) + costNanos);
+            scheduler.sleep(Duration.ofNanos(endNanos - nowNanos));
+        }
+    }
+}

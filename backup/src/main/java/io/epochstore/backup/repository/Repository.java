@@ -1,0 +1,263 @@
+package io.epochstore.backup.repository;
+
+import com.google.common.collect.Lists;
+import io.epochstore.core.format.layout.BinaryReader;
+import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.KeyListing;
+import io.epochstore.core.format.layout.NumberedRecords;
+import io.epochstore.core.format.layout.ObjectKind;
+import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.layout.TaggedFields;
+import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.format.table.TableSettings;
+import io.epochstore.core.format.table.TableStore;
+import io.epochstore.core.format.table.TableView;
+import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.runtime.Environment;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import static com.google.common.base.Preconditions.checkArgument;
+
+/** The backups of one cluster, in one bucket or prefix. Thread-safe; methods that make a request block. */
+public final class Repository {
+    private static final String IDENTITY_KEY = "repository";
+    private static final String CATALOG_PREFIX = "catalog/V";
+    private static final String MANIFEST_PREFIX = "manifests/";
+    private static final String CHUNK_PREFIX = "chunks/";
+    private static final Pattern MANIFEST_PATTERN = Pattern.compile(MANIFEST_PREFIX + "A([0-9]{1,9})/c[0-9]+");
+    private static final Pattern CHUNK_PATTERN = Pattern.compile(CHUNK_PREFIX + "G([0-9]{1,9})/(?:damaged/)?b[0-9]+/(.+)");
+    private static final long BLOCK_CACHE_BYTES = 64 << 20;
+
+    private final ObjectStore bucket;
+    private final Identity identity;
+    private final Environment environment;
+    private final Rereader rereader;
+    private final NumberedRecords catalogs;
+
+    /** By generation, since a store that was rolled back reuses keys. */
+    private final Map<Integer, BlockCache> blockCaches = new ConcurrentHashMap<>();
+
+    /** The cluster whose backups a repository holds. A restored cluster has the identity of its original. */
+    public record Identity(UUID clusterId, int containerCount, int formatBucketCount) {
+        public static Identity of(ClusterRecord cluster) {
+            return new Identity(cluster.clusterId(), cluster.containerCount(), cluster.bucketNames().size());
+        }
+    }
+
+    /** A listed chunk. {@code path} is its key in the repository's bucket. */
+    public record StoredChunk(String path, int generation, ChunkKey key) {}
+
+    /** A listed manifest. */
+    public record StoredManifest(String path, int attemptNumber) {}
+
+    private Repository(ObjectStore bucket, Identity identity, Environment environment) {
+        this.bucket = bucket;
+        this.identity = identity;
+        this.environment = environment;
+        rereader = Rereader.withBackoff(environment);
+        catalogs = new NumberedRecords(bucket, identity.clusterId(), ObjectKind.BACKUP_CATALOG, CATALOG_PREFIX);
+    }
+
+    /** Opens the repository in {@code bucket}, which retries its requests, or returns empty if there is none. */
+    public static Optional<Repository> open(ObjectStore bucket, Environment environment) {
+        return Rereader.withBackoff(environment)
+                .rereadOnFailure(() -> bucket.readBytes(IDENTITY_KEY, ByteRange.all()).map(Repository::decodeIdentity))
+                .map(identity -> new Repository(bucket, identity, environment));
+    }
+
+    /**
+     * Opens the repository of {@code cluster} in {@code bucket}, and first creates it if the bucket is empty.
+     *
+     * @param verifyBucket runs before the creation, and throws to refuse the bucket
+     */
+    public static Repository openOrCreate(ObjectStore bucket, ClusterRecord cluster, Environment environment, Runnable verifyBucket) {
+        Identity expected = Identity.of(cluster);
+        Repository repository = open(bucket, environment).orElseGet(() -> {
+            Optional<String> foreignKey = KeyListing.streamKeys(bucket, "").filter(key -> !ProbeObjects.isProbeKey(key)).findFirst();
+            // Another process may have created the repository since the first read.
+            checkArgument(
+                    foreignKey.isEmpty() || bucket.exists(IDENTITY_KEY),
+                    "%s is neither empty nor a backup repository: it has the object '%s'",
+                    bucket.getName(),
+                    foreignKey.orElse(""));
+            verifyBucket.run();
+            var body = new BinaryWriter().writeVarInt(expected.containerCount()).writeVarInt(expected.formatBucketCount());
+            createRecord(bucket, ObjectKind.BACKUP_REPOSITORY, expected.clusterId(), IDENTITY_KEY, body);
+            return Rereader.withBackoff(environment)
+                    .rereadOnFailure(() -> open(bucket, environment)
+                            .orElseThrow(() -> CorruptObjectException.forMissingObject(IDENTITY_KEY, "it was just created")));
+        });
+        repository.verifyCluster(cluster);
+        return repository;
+    }
+
+    /** Throws {@link IllegalArgumentException} unless this repository holds the backups of {@code cluster}. */
+    public void verifyCluster(ClusterRecord cluster) {
+        checkArgument(
+                identity.equals(Identity.of(cluster)),
+                "%s holds the backups of cluster %s, not of cluster %s",
+                bucket.getName(),
+                identity.clusterId(),
+                cluster.clusterId());
+    }
+
+    public Identity getIdentity() {
+        return identity;
+    }
+
+    public Environment getEnvironment() {
+        return environment;
+    }
+
+    public List<Integer> listContainerIds() {
+        return IntStream.range(0, identity.containerCount()).boxed().toList();
+    }
+
+    /** Returns a catalog that was the latest at some time during the call. */
+    public Catalog readCatalog() {
+        int number = catalogs.findLatestNumber();
+        return number == 0 ? Catalog.EMPTY : readCatalog(number).catalog();
+    }
+
+    /**
+     * Stores the successor that {@code change} derives from the latest catalog, and returns it. Calls {@code change} again if another
+     * process was first. Returns empty if {@code change} does.
+     */
+    public Optional<Catalog> updateCatalog(Function<Catalog, Optional<Catalog>> change) {
+        Catalog current = readCatalog();
+        while (true) {
+            Optional<Catalog> next = change.apply(current);
+            if (next.isEmpty()) {
+                return next;
+            }
+            // Two processes can propose equal catalogs, and a retried create finds its own object.
+            long token = environment.random().nextLong();
+            var body = new BinaryWriter().writeLong(token);
+            next.get().writeTo(body);
+            catalogs.createIfAbsent(current.number() + 1, body);
+            StoredCatalog stored = readCatalog(current.number() + 1);
+            if (stored.token() == token) {
+                return next;
+            }
+            current = readCatalog();
+        }
+    }
+
+    private record StoredCatalog(long token, Catalog catalog) {}
+
+    private StoredCatalog readCatalog(int number) {
+        String key = catalogs.formatKey(number);
+        return rereader.rereadOnFailure(() -> {
+            BinaryReader body = catalogs.readBody(key).orElseThrow(() -> CorruptObjectException.forMissingObject(key, "catalogs are permanent"));
+            return new StoredCatalog(body.readLong(), Catalog.readFrom(body, number));
+        });
+    }
+
+    public void createManifest(int attemptNumber, Manifest manifest) {
+        var body = new BinaryWriter();
+        manifest.writeTo(body);
+        createRecord(bucket, ObjectKind.BACKUP_MANIFEST, identity.clusterId(), formatManifestKey(attemptNumber, manifest.containerId()), body);
+    }
+
+    public Manifest readManifest(Backup backup, int containerId) {
+        String key = formatManifestKey(backup.attemptNumber(), containerId);
+        return rereader.rereadOnFailure(() -> {
+            byte[] bytes = bucket.readBytes(key, ByteRange.all())
+                    .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "backup " + backup.backupId() + " needs it, unless it was just pruned"));
+            return Manifest.readFrom(Envelope.decode(ObjectKind.BACKUP_MANIFEST, identity.clusterId(), key, bytes), containerId);
+        });
+    }
+
+    public static String formatManifestKey(int attemptNumber, int containerId) {
+        return MANIFEST_PREFIX + "A" + attemptNumber + "/c" + containerId;
+    }
+
+    /** Returns the verified chunks of {@code generation}. */
+    public ChunkDirectory openChunks(int generation) {
+        return openDirectory(CHUNK_PREFIX + "G" + generation + "/");
+    }
+
+    /** Returns the chunks of {@code generation} that failed verification in the source, as they were there. */
+    public ChunkDirectory openDamagedChunks(int generation) {
+        return openDirectory(CHUNK_PREFIX + "G" + generation + "/damaged/");
+    }
+
+    /** Returns the store in which the chunks of {@code manifest} have their original keys. */
+    public ContainerStore openContainer(Manifest manifest) {
+        return new ContainerStore(openChunks(manifest.generation()), identity.clusterId(), manifest.containerId(), rereader);
+    }
+
+    /** Returns the tables of {@code manifest}. Makes no request. */
+    public TableView openTables(Manifest manifest) {
+        ContainerStore store = openContainer(manifest);
+        // The table reader leaves an absence to its caller, since an owner may have collected the chunk.
+        ObjectStore rereading = new ForwardingObjectStore(store.objects()) {
+            @Override
+            public Optional<ObjectContent> read(String key, ByteRange range) {
+                return Optional.of(rereader.rereadOnFailure(() -> delegate.read(key, range)
+                        .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "a manifest in the repository lists it"))));
+            }
+        };
+        BlockCache cache = blockCaches.computeIfAbsent(manifest.generation(), _ -> new BlockCache(BLOCK_CACHE_BYTES));
+        return new TableStore(store.withObjects(rereading), environment.scheduler(), cache, TableSettings.DEFAULT)
+                .openView(manifest.version().tables());
+    }
+
+    /** Lists the chunks of all generations, one page at a time. */
+    public Stream<StoredChunk> listChunks() {
+        return matchKeys(CHUNK_PREFIX, CHUNK_PATTERN)
+                .flatMap(path -> ChunkKey.parse(path.group(2))
+                        .filter(key -> key.containerId() < identity.containerCount())
+                        .map(key -> new StoredChunk(path.group(), Integer.parseInt(path.group(1)), key))
+                        .stream());
+    }
+
+    public Stream<StoredManifest> listManifests() {
+        return matchKeys(MANIFEST_PREFIX, MANIFEST_PATTERN).map(path -> new StoredManifest(path.group(), Integer.parseInt(path.group(1))));
+    }
+
+    /** Deletes the objects at {@code paths}, or throws {@link ObjectStoreException} if one may remain. */
+    public void deleteObjects(List<String> paths) {
+        for (List<String> batch : Lists.partition(paths, ObjectStore.MAX_DELETE_KEYS)) {
+            bucket.delete(batch).failures().stream().findFirst().ifPresent(failure -> {
+                throw new ObjectStoreException(failure.kind(), "cannot delete " + failure.key() + ": " + failure.message());
+            });
+        }
+    }
+
+    private Stream<Matcher> matchKeys(String prefix, Pattern pattern) {
+        return KeyListing.streamKeys(bucket, prefix).map(pattern::matcher).filter(Matcher::matches);
+    }
+
+    private ChunkDirectory openDirectory(String prefix) {
+        return new ChunkDirectory(bucket, prefix, BucketLayout.of(identity.formatBucketCount()));
+    }
+
+    private static void createRecord(ObjectStore bucket, ObjectKind kind, UUID clusterId, String key, BinaryWriter body) {
+        bucket.create(key, Unpooled.wrappedBuffer(Envelope.encode(kind, clusterId, key, body.toByteArray())));
+    }
+
+    private static Identity decodeIdentity(byte[] bytes) {
+        UUID clusterId = Envelope.parse(IDENTITY_KEY, bytes).clusterId();
+        BinaryReader body = Envelope.decode(ObjectKind.BACKUP_REPOSITORY, clusterId, IDENTITY_KEY, bytes);
+        var identity = new Identity(clusterId, body.readVarInt(), body.readVarInt());
+        var _ = TaggedFields.readFrom(body);
+        return identity;
+    }
+}

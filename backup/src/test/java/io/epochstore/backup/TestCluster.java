@@ -1,0 +1,218 @@
+package io.epochstore.backup;
+
+import io.epochstore.backup.copy.CopySettings;
+import io.epochstore.backup.copy.Progress;
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Repository;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.bucket.BucketEditor;
+import io.epochstore.core.bucket.MonitoredBuckets;
+import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.core.container.ContainerRuntime;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.table.TableSettings;
+import io.epochstore.core.maintenance.compaction.CompactionSettings;
+import io.epochstore.core.maintenance.gc.GcSettings;
+import io.epochstore.core.tools.fsck.Fsck;
+import io.epochstore.core.tools.fsck.FsckOptions;
+import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.SerialExecutor;
+import io.epochstore.simulator.RandomChoices;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.backup.TestSite.Host;
+
+/** Production containers in the buckets of a {@link TestSite}. Each owner is a process of its own, and a replaced one keeps running. */
+final class TestCluster {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_ATTEMPTS = 100;
+    private static final Set<ErrorCode> RETRYABLE_CODES = EnumSet.of(ErrorCode.NOT_OWNER, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED);
+
+    private final TestSite site;
+    private final ClusterRecord cluster;
+    private final ContainerConfig config;
+    private final Map<Integer, List<Owner>> ownersByContainer = new TreeMap<>();
+
+    private record Owner(Host host, Container container) {
+        boolean isAlive() {
+            return !host.process().isKilled() && !container.getTermination().isDone();
+        }
+    }
+
+    /** Serves the formatted buckets {@code bucketNames}. */
+    TestCluster(TestSite site, List<String> bucketNames) {
+        this.site = site;
+        cluster = ClusterRecord.load(bucketNames.stream().map(name -> new PrefixedBucket(site.store.getBackingStore(), name)).toList());
+        config = drawConfig(site.choices);
+        listContainerIds().forEach(this::startOwner);
+    }
+
+    static List<String> listBucketNames(String prefix, int count) {
+        return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
+    }
+
+    static TestCluster format(TestSite site, int containerCount, int formatBucketCount) {
+        List<String> names = listBucketNames("source", formatBucketCount);
+        site.runCommand(
+                "operator",
+                host -> ClusterRecord.format(names.stream().map(host::openRetryingBucket).toList(), names, containerCount, site.choices.random()));
+        return new TestCluster(site, names);
+    }
+
+    /** Returns limits so small that a short run has many checkpoints, merges, compactions and collections. */
+    private static ContainerConfig drawConfig(RandomChoices choices) {
+        int targetChunkBytes = choices.drawMagnitude(1000, 20_000);
+        return ContainerConfig.DEFAULT
+                .withCheckpoint(new CheckpointSettings(choices.drawMagnitude(1000, 20_000), 16, choices.drawDuration(500, 5000), choices.drawMagnitude(300, 10_000), 2))
+                .withTable(new TableSettings(256, choices.drawMagnitude(512, 4096), choices.drawMagnitude(2, 4), 1024, 3))
+                .withCompaction(new CompactionSettings(
+                        choices.drawDuration(500, 5000), targetChunkBytes, targetChunkBytes / 4, Duration.ofMinutes(1), choices.drawDuration(2000, 20_000), Duration.ofSeconds(2), Duration.ZERO))
+                .withGc(new GcSettings(choices.drawDuration(300, 3000), choices.drawMagnitude(4, 50), Duration.ofSeconds(30), List.of(Duration.ofSeconds(5), Duration.ofMinutes(1)), Duration.ofSeconds(20)))
+                .withJournalRecordsPerEpoch(choices.drawMagnitude(50, 400));
+    }
+
+    List<Integer> listContainerIds() {
+        return IntStream.range(0, cluster.containerCount()).boxed().toList();
+    }
+
+    void addBuckets(BucketRecord.Role role, List<String> names) {
+        site.runCommand(
+                "operator",
+                host -> new BucketEditor(cluster, cluster.bucketNames().stream().map(host::openRetryingBucket).toList(), host::openBucket, host.getEnvironment())
+                        .changeBuckets(role, names, List.of()));
+    }
+
+    /** Takes the container over on a new node. */
+    void startOwner(int containerId) {
+        Host host = site.startHost("node");
+        MonitoredBuckets buckets = openBuckets(host);
+        var _ = host.getEnvironment().scheduler().forkAction("load-record", buckets::loadRecord);
+        tickRepeatedly(buckets, host.getEnvironment().scheduler().newSerialExecutor());
+        Container container = new ContainerRuntime(host.getEnvironment(), buckets, UnpooledByteBufAllocator.DEFAULT, cluster, host.process().getName(), config)
+                .createContainer(containerId);
+        var _ = container.open(TakeoverHint.NONE);
+        Futures.addListener(container.getTermination(), () -> site.simulation.schedule(Duration.ofSeconds(1), host.process()::kill));
+        ownersByContainer.computeIfAbsent(containerId, _ -> new ArrayList<>()).add(new Owner(host, container));
+    }
+
+    /** Sends {@code request} until an owner answers it. Like a client with a stale route, it sometimes asks a replaced owner. */
+    <T> T callOwner(Scheduler caller, int containerId, Function<Container, CompletableFuture<T>> request) {
+        List<Owner> owners = requireNonNull(ownersByContainer.get(containerId));
+        for (int attemptCount = 0; attemptCount < MAX_ATTEMPTS; attemptCount++) {
+            if (!owners.getLast().isAlive()) {
+                startOwner(containerId);
+            }
+            owners.removeIf(owner -> !owner.isAlive());
+            Owner owner = site.choices.drawOneIn(4) ? site.choices.drawElement(owners) : owners.getLast();
+            Scheduler node = owner.host().getEnvironment().scheduler();
+            CompletableFuture<Optional<T>> response = node.fork("request", () -> Optional.ofNullable(node.await(request.apply(owner.container()))));
+            try {
+                if (caller.awaitCompletion(response, REQUEST_TIMEOUT.multipliedBy(attemptCount + 1))) {
+                    return castResult(Futures.getCompleted(response));
+                }
+            } catch (ContainerException refusal) {
+                if (!RETRYABLE_CODES.contains(refusal.getCode())) {
+                    throw refusal;
+                }
+                caller.sleep(Duration.ofMillis(100));
+            }
+        }
+        throw new AssertionError("ContainersAnswer: container " + containerId + " answered none of " + MAX_ATTEMPTS + " attempts");
+    }
+
+    <T> T callOwner(int containerId, Function<Container, CompletableFuture<T>> request) {
+        return callOwner(site.environment.scheduler(), containerId, request);
+    }
+
+    @SuppressWarnings("NullAway") // Only a future of Void has no value.
+    private static <T> T castResult(Optional<T> result) {
+        return result.orElse(null);
+    }
+
+    Backup createBackup(Host host, CopySettings settings, Duration pinTimeout, Progress progress) {
+        Repository repository = Repository.openOrCreate(host.openRetryingBucket(TestSite.REPOSITORY), cluster, host.getEnvironment(), () -> {});
+        return new BackupCreator(repository, connect(host), settings, pinTimeout, progress).createBackup();
+    }
+
+    Backup createBackup() {
+        return site.runCommand("backup", host -> createBackup(host, TestSite.SMALL_PARTS, Duration.ofMinutes(15), new Progress()));
+    }
+
+    SourceCluster connect(Host host) {
+        Scheduler scheduler = host.getEnvironment().scheduler();
+        MonitoredBuckets buckets = openBuckets(host);
+        buckets.loadRecord();
+        ObjectStore objects = buckets.openRetryingStore();
+        return new SourceCluster() {
+            @Override
+            public byte[] createPin(int containerId, long pinId, Duration timeout, String reason) {
+                return callOwner(scheduler, containerId, owner -> owner.getPins().createPin(pinId, timeout, reason));
+            }
+
+            @Override
+            public boolean renewPin(int containerId, long pinId) {
+                return callOwner(scheduler, containerId, owner -> owner.getPins().renewPin(pinId));
+            }
+
+            @Override
+            public void releasePin(int containerId, long pinId) {
+                callOwner(scheduler, containerId, owner -> owner.getPins().releasePin(pinId));
+            }
+
+            @Override
+            public ObjectStore getObjects() {
+                return objects;
+            }
+
+            @Override
+            public BucketRecord readBuckets() {
+                buckets.loadRecord();
+                return buckets.getRecord();
+            }
+        };
+    }
+
+    FsckReport runFsck() {
+        return site.runCommand("operator", host -> {
+            MonitoredBuckets buckets = openBuckets(host);
+            buckets.loadRecord();
+            var _ = buckets.findUnusableBuckets(Duration.ofSeconds(10));
+            return new Fsck(buckets.openRetryingStore(), buckets, cluster, host.getEnvironment(), FsckOptions.FULL).run();
+        });
+    }
+
+    void killOwners() {
+        ownersByContainer.values().forEach(owners -> owners.forEach(owner -> owner.host().process().kill()));
+    }
+
+    private MonitoredBuckets openBuckets(Host host) {
+        return new MonitoredBuckets(cluster, cluster.bucketNames().stream().map(host::openBucket).toList(), host::openBucket, host.getEnvironment());
+    }
+
+    private static void tickRepeatedly(MonitoredBuckets buckets, SerialExecutor executor) {
+        var _ = executor.schedule(MonitoredBuckets.TICK_INTERVAL, () -> {
+            buckets.onTick(false);
+            tickRepeatedly(buckets, executor);
+        });
+    }
+}

@@ -1,0 +1,238 @@
+package io.epochstore.cli.backup;
+
+import com.google.common.collect.ImmutableMap;
+import io.epochstore.backup.BackupCreator;
+import io.epochstore.backup.BackupVerifier;
+import io.epochstore.backup.Pruner;
+import io.epochstore.backup.copy.StoredVersion;
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Repository;
+import io.epochstore.cli.client.ConnectionOptions;
+import io.epochstore.cli.config.BucketSafetyOption;
+import io.epochstore.cli.config.Quantities;
+import io.epochstore.cli.config.StoreOption;
+import io.epochstore.cli.output.CommandFailedException;
+import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.cli.output.ProgressReporter;
+import io.epochstore.cli.output.ResultPrinter;
+import io.epochstore.cli.output.TextTable;
+import io.epochstore.cli.store.ClusterStore;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.objectstore.s3.S3Stores;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import picocli.CommandLine.ArgGroup;
+import com.google.common.util.concurrent.Uninterruptibles;
+
+/** The {@code backup} subcommands. */
+@Command(name = "backup", description = "Create, list, verify and prune backups of a running cluster.")
+public final class BackupCommands {
+    /** A process that was told to exit must not wait for an unreachable cluster, whose pins expire anyway. */
+    private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
+
+    @Spec
+    private CommandSpec spec;
+
+    /** The fields of a {@link Backup} that users see. */
+    record Summary(long backupId, String startTime, double durationSeconds, long addedChunkCount, long addedBytes, long damagedChunkCount, int addedChunkBucketCount) {
+        static Summary of(Backup backup) {
+            return new Summary(
+                    backup.backupId(),
+                    Instant.ofEpochMilli(backup.startTimeMillis()).toString(),
+                    (backup.endTimeMillis() - backup.startTimeMillis()) / 1000.0,
+                    backup.addedChunkCount(),
+                    backup.addedBytes(),
+                    backup.damagedChunkCount(),
+                    backup.addedChunkBuckets().size());
+        }
+
+        List<Object> toRow() {
+            return List.of(backupId, startTime, durationSeconds, addedChunkCount, TextTable.formatMegabytes(addedBytes), damagedChunkCount, addedChunkBucketCount);
+        }
+    }
+
+    @Command(
+            name = "create",
+            description = "Copy what has changed since the latest backup. It holds every append that was acknowledged before the command."
+                    + " Exits with 7 if the store has a damaged chunk.")
+    void createBackup(
+            @Mixin StoreOption storeOption,
+            @Mixin RepositoryOption repositoryOption,
+            @Option(
+                            names = "--pin-timeout",
+                            paramLabel = "DURATION",
+                            defaultValue = "15m",
+                            converter = Quantities.DurationConverter.class,
+                            description = "How long the cluster keeps chunks for a backup that was killed or has lost contact.")
+                    Duration pinTimeout,
+            @Mixin CopyOptions copy,
+            @Mixin ConnectionOptions connection,
+            @Mixin ResultPrinter printer) {
+        try (ClusterStore store = ClusterStore.open(storeOption, "backup");
+                S3Stores bucket = repositoryOption.openBucket(store.environment());
+                EpochstoreClient client = connection.connectClient();
+                var _ = copy.startReporter()) {
+            String servedId = client.getAdmin().getTopology().join().getClusterId();
+            checkArgument(
+                    servedId.equals(store.cluster().clusterId().toString()),
+                    "--server is a node of cluster %s, but --store holds cluster %s",
+                    servedId,
+                    store.cluster().clusterId());
+            Repository repository = Repository.openOrCreate(
+                    bucket.getRetryingStore(), store.cluster(), store.environment(), () -> BucketSafetyOption.verifyNewStore(bucket));
+            var creator = new BackupCreator(
+                    repository, new ConnectedCluster(client.getAdmin().getPins(), store), copy.toSettings(), pinTimeout, copy.getProgress());
+            Backup backup = runReleasingPinsOnExit(creator);
+            printer.printResult(
+                    Summary.of(backup),
+                    "Created backup %s with %s new chunks (%s MB) in %s s"
+                            .formatted(
+                                    backup.backupId(),
+                                    backup.addedChunkCount(),
+                                    TextTable.formatMegabytes(backup.addedBytes()),
+                                    Summary.of(backup).durationSeconds()));
+            throwIfDamaged(backup);
+        }
+    }
+
+    @Command(name = "list", description = "Print the complete backups, or the segments of one.")
+    void listBackups(
+            @Mixin RepositoryOption repositoryOption,
+            @Option(
+                            names = "--segments",
+                            arity = "0..1",
+                            paramLabel = "PREFIX",
+                            description = "Print the segments of a backup whose names start with PREFIX.")
+                    @Nullable
+                    String namePrefix,
+            @Mixin BackupSelection selection,
+            @Mixin ResultPrinter printer) {
+        repositoryOption.useRepository(repository -> {
+            if (namePrefix != null) {
+                printSegments(repository, selection.selectBackup(repository), namePrefix, printer);
+                return;
+            }
+            List<Backup> backups = selection.isGiven() ? List.of(selection.selectBackup(repository)) : repository.readCatalog().backups();
+            Repository.Identity identity = repository.getIdentity();
+            printer.printResult(
+                    Map.of("cluster", identity, "backups", backups.stream().map(Summary::of).toList()),
+                    "Cluster %s: %s containers, %s format buckets\n\n%s"
+                            .formatted(
+                                    identity.clusterId(),
+                                    identity.containerCount(),
+                                    identity.formatBucketCount(),
+                                    TextTable.formatTable(
+                                            "ID STARTED SECONDS NEW_CHUNKS NEW_MB DAMAGED_CHUNKS ADDED_BUCKETS",
+                                            backups.stream().map(backup -> Summary.of(backup).toRow()))));
+        });
+    }
+
+    @Command(name = "verify", description = "Read and check every byte of a backup. Exits with 7 if it has a problem.")
+    void verifyBackup(
+            @Mixin RepositoryOption repositoryOption,
+            @Mixin BackupSelection selection,
+            @ArgGroup(exclusive = false, heading = "To copy damaged chunks again from the cluster:%n") @Nullable StoreOption storeOption,
+            @Mixin CopyOptions copy,
+            @Mixin ResultPrinter printer) {
+        repositoryOption.useRepository(repository -> {
+            try (ClusterStore store = storeOption == null ? null : ClusterStore.open(storeOption, "backup");
+                    var _ = copy.startReporter()) {
+                Optional<ClusterStore> source = Optional.ofNullable(store);
+                source.map(ClusterStore::cluster).ifPresent(repository::verifyCluster);
+                BackupVerifier.Report report = new BackupVerifier(
+                                repository, source.map(ClusterStore::objects), copy.toSettings(), copy.getProgress())
+                        .verifyBackup(selection.selectBackup(repository));
+                printer.printResult(report, formatReport(report));
+                if (report.problemCount() > 0) {
+                    throw new CommandFailedException(
+                            ExitCodes.DATA_CORRUPTED, "backup %s has %s problems".formatted(report.backupId(), report.problemCount()));
+                }
+            }
+        });
+    }
+
+    @Command(name = "prune", description = "Drop old backups, and delete the objects that no other backup needs. The latest is always kept.")
+    void pruneBackups(
+            @Mixin RepositoryOption repositoryOption,
+            @Mixin PruneOptions options,
+            @Mixin ResultPrinter printer) {
+        options.validateOptions();
+        repositoryOption.useRepository(repository -> {
+            long nowMillis = repository.getEnvironment().clock().currentTimeMillis();
+            UnaryOperator<List<Backup>> selectObsolete = backups -> options.selectObsolete(backups, nowMillis);
+            if (options.isDryRun()) {
+                List<Long> backupIds = selectObsolete.apply(repository.readCatalog().backups()).stream().map(Backup::backupId).toList();
+                printer.printResult(Map.of("obsoleteBackupIds", backupIds), "Would drop the backups " + backupIds);
+                return;
+            }
+            var pruner = new Pruner(repository);
+            try (var _ = new ProgressReporter(spec, () -> pruner.getDeletedChunkCount() + " chunks deleted")) {
+                Pruner.Result result = pruner.pruneBackups(selectObsolete, options.forcesSweep());
+                printer.printResult(
+                        result,
+                        "Dropped the backups %s, and deleted %s chunks%s"
+                                .formatted(
+                                        result.droppedBackupIds(),
+                                        result.deletedChunkCount(),
+                                        result.sweepPending()
+                                                ? "\nThe uploads of a running or interrupted backup stay until a prune after the next complete backup"
+                                                : ""));
+            }
+        });
+    }
+
+    static void throwIfDamaged(Backup backup) {
+        if (backup.damagedChunkCount() > 0) {
+            throw new CommandFailedException(
+                    ExitCodes.DATA_CORRUPTED,
+                    "backup %s lacks an intact copy of %s chunks, which were damaged in the store; 'epochstore backup verify' lists them"
+                            .formatted(backup.backupId(), backup.damagedChunkCount()));
+        }
+    }
+
+    private static Backup runReleasingPinsOnExit(BackupCreator creator) {
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(() ->
+                        Uninterruptibles.joinUninterruptibly(Thread.startVirtualThread(creator::releasePins), RELEASE_TIMEOUT)));
+        return creator.createBackup();
+    }
+
+    private static void printSegments(Repository repository, Backup backup, String namePrefix, ResultPrinter printer) {
+        for (int containerId : repository.listContainerIds()) {
+            StoredVersion.read(repository, backup, containerId)
+                    .scanSegments(namePrefix)
+                    .forEach(segment -> printer.printResult(
+                            ImmutableMap.of("name", segment.name(), "startOffset", segment.startOffset(), "length", segment.length()),
+                            "%s\t%s\t%s".formatted(segment.name(), segment.startOffset(), segment.length())));
+        }
+    }
+
+    private static String formatReport(BackupVerifier.Report report) {
+        return Stream.concat(
+                        report.problems().stream(),
+                        Stream.of("Backup %s: %s segments with %s MB, in %s chunks (%s MB); %s chunks copied again; %s problems"
+                                .formatted(
+                                        report.backupId(),
+                                        report.segmentCount(),
+                                        TextTable.formatMegabytes(report.retainedBytes()),
+                                        report.chunkCount(),
+                                        TextTable.formatMegabytes(report.verifiedBytes()),
+                                        report.recopiedChunkCount(),
+                                        report.problemCount())))
+                .collect(Collectors.joining("\n"));
+    }
+}

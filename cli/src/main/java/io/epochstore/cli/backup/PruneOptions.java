@@ -1,0 +1,59 @@
+package io.epochstore.cli.backup;
+
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.cli.config.Quantities;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import static com.google.common.base.Preconditions.checkArgument;
+
+/** Which backups a prune keeps. A backup stays if any given option keeps it. */
+final class PruneOptions {
+    @Option(
+            names = "--keep-last",
+            paramLabel = "N",
+            converter = Quantities.CountConverter.class,
+            description = "Keep the latest N backups.")
+    private @Nullable Integer keptCount;
+
+    @Option(
+            names = "--keep-within",
+            paramLabel = "DURATION",
+            converter = Quantities.DurationConverter.class,
+            description = "Keep the backups that started at most this long before the latest one, or before now if that is earlier.")
+    private @Nullable Duration keptAge;
+
+    @Option(names = "--sweep", description = "List the whole repository for leaked objects, even if no backup was interrupted.")
+    private boolean sweep;
+
+    @Option(names = "--dry-run", description = "Only print the backups that would be dropped.")
+    private boolean dryRun;
+
+    void validateOptions() {
+        checkArgument(keptCount != null || keptAge != null || sweep, "specify --keep-last, --keep-within or --sweep");
+    }
+
+    boolean forcesSweep() {
+        return sweep;
+    }
+
+    boolean isDryRun() {
+        return dryRun;
+    }
+
+    /** Ages count from the latest backup, so that a period of failed backups, or one wrong clock, drops nothing early. */
+    List<Backup> selectObsolete(List<Backup> backups, long nowMillis) {
+        if (backups.isEmpty() || (keptCount == null && keptAge == null)) {
+            return List.of();
+        }
+        long minStartMillis = keptAge == null
+                ? Long.MAX_VALUE
+                : Math.min(nowMillis, backups.getLast().startTimeMillis()) - keptAge.toMillis();
+        return backups.stream()
+                .limit(Math.max(0, backups.size() - Objects.requireNonNullElse(keptCount, 1)))
+                .filter(backup -> backup.startTimeMillis() < minStartMillis)
+                .toList();
+    }
+}

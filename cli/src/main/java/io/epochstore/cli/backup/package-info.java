@@ -1,0 +1,5 @@
+/** The commands {@code backup} and {@code restore}. */
+@NullMarked
+package io.epochstore.cli.backup;
+
+import org.jspecify.annotations.NullMarked;
