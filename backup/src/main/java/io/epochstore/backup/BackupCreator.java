@@ -35,7 +35,12 @@ public final class BackupCreator {
     private final ChunkCopier copier;
     private volatile @Nullable PinLease currentLease;
 
-    public BackupCreator(Repository repository, SourceCluster source, CopySettings settings, Duration pinTimeout, Progress progress) {
+    public BackupCreator(
+            Repository repository,
+            SourceCluster source,
+            CopySettings settings,
+            Duration pinTimeout,
+            Progress progress) {
         this.repository = repository;
         this.source = source;
         this.pinTimeout = pinTimeout;
@@ -55,7 +60,8 @@ public final class BackupCreator {
                 }
             }
         }
-        throw new BackupFailedException("other processes published a backup during each of " + MAX_ATTEMPTS + " attempts");
+        throw new BackupFailedException(
+                "other processes published a backup during each of " + MAX_ATTEMPTS + " attempts");
     }
 
     /** Releases the pins of the running attempt, for a process that is about to exit. Thread-safe; blocks. */
@@ -97,23 +103,23 @@ public final class BackupCreator {
                 base.number(),
                 startTimeMillis,
                 environment.clock().currentTimeMillis(),
-                buckets.listActive(BucketRecord.Role.CHUNK).stream().filter(index -> index >= buckets.formatBucketCount()).toList(),
+                buckets.listActive(BucketRecord.Role.CHUNK).stream()
+                        .filter(index -> index >= buckets.formatBucketCount())
+                        .toList(),
                 added.getTotals().plannedChunkCount(),
                 added.getTotals().plannedBytes(),
-                manifests.stream().mapToLong(manifest -> manifest.damagedKeys().size()).sum());
-        return updateUnlessSuperseded(base, catalog -> catalog.addBackup(backup)).map(_ -> backup);
+                manifests.stream()
+                        .mapToLong(manifest -> manifest.damagedKeys().size())
+                        .sum());
+        return updateUnlessSuperseded(base, catalog -> catalog.addBackup(backup))
+                .map(_ -> backup);
     }
 
-    private List<Manifest> copyContainers(PinLease lease, Catalog base, List<PinnedVersion> versions, int attemptNumber, Progress added) {
+    private List<Manifest> copyContainers(
+            PinLease lease, Catalog base, List<PinnedVersion> versions, int attemptNumber, Progress added) {
         List<ContainerBackup> containers = mapContainers(repository.listContainerIds(), containerId -> {
             var container = new ContainerBackup(
-                    repository,
-                    source,
-                    lease,
-                    copier,
-                    containerId,
-                    versions.get(containerId),
-                    base.findLatest());
+                    repository, source, lease, copier, containerId, versions.get(containerId), base.findLatest());
             container.copyTables(chunk -> {
                 progress.addPlanned(chunk.sizeBytes());
                 added.addPlanned(chunk.sizeBytes());
@@ -130,8 +136,8 @@ public final class BackupCreator {
 
     /** After another backup, a prune may have deleted chunks of this attempt, and the next diff would have the wrong base. */
     private Optional<Catalog> updateUnlessSuperseded(Catalog base, UnaryOperator<Catalog> change) {
-        return repository.updateCatalog(
-                current -> current.findLatest().equals(base.findLatest()) ? Optional.of(change.apply(current)) : Optional.empty());
+        return repository.updateCatalog(current ->
+                current.findLatest().equals(base.findLatest()) ? Optional.of(change.apply(current)) : Optional.empty());
     }
 
     private <T, R> List<R> mapContainers(List<T> inputs, Function<T, R> function) {

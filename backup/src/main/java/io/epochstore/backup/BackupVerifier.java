@@ -46,7 +46,8 @@ public final class BackupVerifier {
             List<String> problems) {}
 
     /** A chunk that fails verification is copied again from {@code source}, if that still has it. */
-    public BackupVerifier(Repository repository, Optional<ObjectStore> source, CopySettings settings, Progress progress) {
+    public BackupVerifier(
+            Repository repository, Optional<ObjectStore> source, CopySettings settings, Progress progress) {
         this.repository = repository;
         this.source = source;
         this.progress = progress;
@@ -87,7 +88,10 @@ public final class BackupVerifier {
         copier.forEachChunk(version.listTables().stream(), table -> verifyChunk(version, table.key()));
         version.scanDataChunks().forEach(chunk -> progress.addPlanned(chunk.sizeBytes()));
         copier.forEachChunk(version.scanDataChunks(), chunk -> verifyChunk(version, chunk.key()));
-        version.getRows().scanSegments(0).filter(segment -> !segment.isDeleted()).forEach(segment -> verifySegment(version, segment));
+        version.getRows()
+                .scanSegments(0)
+                .filter(segment -> !segment.isDeleted())
+                .forEach(segment -> verifySegment(version, segment));
     }
 
     private void verifyChunk(StoredVersion version, ChunkKey key) {
@@ -110,7 +114,11 @@ public final class BackupVerifier {
             return false;
         }
         try {
-            copier.replaceChunk(key, source.get(), directory, () -> repository.deleteObjects(List.of(directory.formatPath(key.format()))));
+            copier.replaceChunk(
+                    key,
+                    source.get(),
+                    directory,
+                    () -> repository.deleteObjects(List.of(directory.formatPath(key.format()))));
             copier.verifyChunk(key, directory);
             return true;
         } catch (CorruptObjectException _) {
@@ -122,7 +130,10 @@ public final class BackupVerifier {
         segmentCount.incrementAndGet();
         retainedBytes.addAndGet(segment.length() - segment.startOffset());
         long endOffset = segment.startOffset();
-        for (Iterator<ExtentRow> extents = version.getRows().scanExtents(segment.segmentId(), endOffset).iterator(); extents.hasNext(); ) {
+        for (Iterator<ExtentRow> extents = version.getRows()
+                        .scanExtents(segment.segmentId(), endOffset)
+                        .iterator();
+                extents.hasNext(); ) {
             ExtentRow extent = extents.next();
             if (extent.startOffset() > endOffset || (extent.isPacked() && !version.isReferenced(extent.chunk()))) {
                 break;

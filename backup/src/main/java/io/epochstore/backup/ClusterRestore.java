@@ -1,9 +1,9 @@
 package io.epochstore.backup;
 
-import com.google.common.collect.Iterators;
-import com.google.common.collect.Streams;
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
 import io.epochstore.backup.copy.ChunkCopier;
-import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.copy.StoredVersion;
@@ -43,8 +43,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 /**
  * Turns empty buckets into a cluster with the content of a backup. Every container starts a new history. One task uses it;
@@ -97,7 +95,8 @@ public final class ClusterRestore {
 
     /** Returns the id of the backup whose restore into the target has begun. */
     public Optional<Long> findBegunBackupId() {
-        return RestoreIntent.read(retryingBuckets.getFirst(), cluster.clusterId(), environment).map(RestoreIntent::backupId);
+        return RestoreIntent.read(retryingBuckets.getFirst(), cluster.clusterId(), environment)
+                .map(RestoreIntent::backupId);
     }
 
     /** Restores {@code backup}, with retention paused so that its oldest bytes do not expire at once. */
@@ -116,20 +115,27 @@ public final class ClusterRestore {
                         repository.listContainerIds(),
                         containerId -> reserveContainer(
                                 backup,
-                                new ContainerStore(objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment))))
+                                new ContainerStore(
+                                        objects,
+                                        buckets,
+                                        cluster.clusterId(),
+                                        containerId,
+                                        Rereader.withBackoff(environment))))
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
         if (pending.isEmpty()) {
-            throw new BackupFailedException("the restore of backup %s into %s is already complete; another restore needs empty buckets"
-                    .formatted(backup.backupId(), cluster.bucketNames().getFirst()));
+            throw new BackupFailedException(
+                    "the restore of backup %s into %s is already complete; another restore needs empty buckets"
+                            .formatted(backup.backupId(), cluster.bucketNames().getFirst()));
         }
         createCluster(backup);
         buckets.loadRecord();
         List<Integer> unusableBuckets = buckets.findUnusableBuckets(BUCKET_TIMEOUT);
         checkState(unusableBuckets.isEmpty(), "the added buckets %s are unreachable", unusableBuckets);
         new RetentionPauseRecords(objects, cluster.clusterId()).writeIfNewer(new RetentionPause(true, 1));
-        forEachVersion(pending, version -> version.scanChunks().forEach(chunk -> progress.addPlanned(chunk.sizeBytes())));
+        forEachVersion(
+                pending, version -> version.scanChunks().forEach(chunk -> progress.addPlanned(chunk.sizeBytes())));
         forEachVersion(pending, version -> copyChunks(version, objects, buckets.getRecord()));
         return new Result(backup, mapContainers(pending, this::commitContainer));
     }
@@ -146,10 +152,13 @@ public final class ClusterRestore {
                     allBuckets.stream().map(ObjectStore::getUri).distinct().count() == allBuckets.size(),
                     "a bucket is listed twice; give each its own prefix");
             for (ObjectStore bucket : allBuckets) {
-                KeyListing.streamKeys(bucket, "").filter(key -> !ProbeObjects.isProbeKey(key)).findFirst().ifPresent(key -> {
-                    throw new IllegalArgumentException(
-                            "%s has the object '%s'; a restore needs empty buckets".formatted(bucket.getName(), key));
-                });
+                KeyListing.streamKeys(bucket, "")
+                        .filter(key -> !ProbeObjects.isProbeKey(key))
+                        .findFirst()
+                        .ifPresent(key -> {
+                            throw new IllegalArgumentException("%s has the object '%s'; a restore needs empty buckets"
+                                    .formatted(bucket.getName(), key));
+                        });
             }
         }
         RestoreIntent intent = RestoreIntent.of(backup).establish(firstBucket, cluster.clusterId(), environment);
@@ -166,7 +175,8 @@ public final class ClusterRestore {
             return Optional.empty();
         }
         StoredVersion version = StoredVersion.read(repository, backup, store.containerId());
-        NewHistory history = NewHistory.begin(store, environment, AUTHOR, version.getManifest().version().epoch());
+        NewHistory history = NewHistory.begin(
+                store, environment, AUTHOR, version.getManifest().version().epoch());
         Optional<RecoveredState> served = history.recoverEndedEpoch();
         // The container was committed since the first read, and may already have acknowledged appends.
         served.ifPresent(state -> history.commit(state, IdRenewal.NONE, _ -> {}));
@@ -175,8 +185,12 @@ public final class ClusterRestore {
 
     /** Keys and checksums contain bucket indexes, so each added chunk bucket gets the index that it had. */
     private void createCluster(Backup backup) {
-        ClusterRecord stored = Rereader.withBackoff(environment).rereadOnFailure(() -> cluster.formatBuckets(retryingBuckets));
-        checkArgument(stored.clusterId().equals(cluster.clusterId()), "the store has been formatted as cluster %s", stored.clusterId());
+        ClusterRecord stored =
+                Rereader.withBackoff(environment).rereadOnFailure(() -> cluster.formatBuckets(retryingBuckets));
+        checkArgument(
+                stored.clusterId().equals(cluster.clusterId()),
+                "the store has been formatted as cluster %s",
+                stored.clusterId());
         var editor = new BucketEditor(stored, retryingBuckets, target.connector(), environment);
         target.prepareEditor().accept(editor);
         for (int position = 0; position < target.addedChunkUris().size(); position++) {
@@ -187,7 +201,12 @@ public final class ClusterRestore {
                     ? editor.readRecord()
                     : editor.changeBuckets(BucketRecord.Role.CHUNK, List.of(uri), List.of());
             String recordedUri = buckets.findAddedBucket(index).orElseThrow().uri();
-            checkArgument(recordedUri.equals(uri), "this restore began with bucket %s at %s, not at %s", index, recordedUri, uri);
+            checkArgument(
+                    recordedUri.equals(uri),
+                    "this restore began with bucket %s at %s, not at %s",
+                    index,
+                    recordedUri,
+                    uri);
         }
         if (!target.logUris().isEmpty()) {
             editor.changeBuckets(BucketRecord.Role.LOG, target.logUris(), List.of());
@@ -199,7 +218,9 @@ public final class ClusterRestore {
         Set<ChunkKey> damagedKeys = new HashSet<>(manifest.damagedKeys());
         copier.forEachChunk(version.scanChunks(), chunk -> {
             ChunkKey key = chunk.key();
-            if (key.bucket() != ChunkKey.HASHED && damagedKeys.contains(key) && !buckets.listInUse().contains(key.bucket())) {
+            if (key.bucket() != ChunkKey.HASHED
+                    && damagedKeys.contains(key)
+                    && !buckets.listInUse().contains(key.bucket())) {
                 return;
             }
             try {
@@ -221,7 +242,10 @@ public final class ClusterRestore {
             if (!marks.isEmpty()) {
                 rows.removeGarbage(marks);
             }
-            rows.scanPins().filter(pin -> pin.holder() == PinRow.Holder.BACKUP).toList().forEach(pin -> rows.releasePin(pin.pinId()));
+            rows.scanPins()
+                    .filter(pin -> pin.holder() == PinRow.Holder.BACKUP)
+                    .toList()
+                    .forEach(pin -> rows.releasePin(pin.pinId()));
         });
     }
 
@@ -235,6 +259,11 @@ public final class ClusterRestore {
     }
 
     private <T, R> List<R> mapContainers(List<T> inputs, Function<T, R> function) {
-        return Parallel.map(environment.scheduler(), "restore-container", BackupCreator.MAX_CONCURRENT_CONTAINERS, inputs, function);
+        return Parallel.map(
+                environment.scheduler(),
+                "restore-container",
+                BackupCreator.MAX_CONCURRENT_CONTAINERS,
+                inputs,
+                function);
     }
 }

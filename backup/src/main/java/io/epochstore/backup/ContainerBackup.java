@@ -1,10 +1,9 @@
 package io.epochstore.backup;
 
-import io.epochstore.backup.repository.Backup;
-
 import io.epochstore.backup.copy.ChunkCopier;
 import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.StoredVersion;
+import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Manifest;
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.core.format.layout.ChunkKey;
@@ -55,11 +54,16 @@ final class ContainerBackup {
         this.copier = copier;
         long historyEpoch = readHistoryEpoch(containerId, pinned);
         Optional<Manifest> latest = latestBackup.map(backup -> repository.readManifest(backup, containerId));
-        // Another history may reference a key again that a prune is deleting, so it shares no directory with its predecessor.
-        base = latest.filter(manifest -> manifest.isContinuedBy(historyEpoch, pinned)).map(manifest -> new StoredVersion(repository, manifest));
-        // Attempts with one base share a new generation, so they resume each other. None chooses it after the next backup.
+        // Another history may reference a key again that a prune is deleting, so it shares no directory with its
+        // predecessor.
+        base = latest.filter(manifest -> manifest.isContinuedBy(historyEpoch, pinned))
+                .map(manifest -> new StoredVersion(repository, manifest));
+        // Attempts with one base share a new generation, so they resume each other. None chooses it after the next
+        // backup.
         generation = base.map(continued -> continued.getManifest().generation())
-                .orElse(latestBackup.map(backup -> Math.toIntExact(backup.backupId())).orElse(0));
+                .orElse(latestBackup
+                        .map(backup -> Math.toIntExact(backup.backupId()))
+                        .orElse(0));
         version = new StoredVersion(repository, new Manifest(containerId, generation, historyEpoch, pinned, List.of()));
     }
 
@@ -67,13 +71,17 @@ final class ContainerBackup {
     void copyTables(Consumer<ChunkReference> onPlanned) {
         List<ChunkReference> tables = base.map(version::listTablesNotIn).orElseGet(version::listTables);
         tables.forEach(onPlanned);
-        copier.forEachChunk(tables.stream(), table -> copyChunk(table.key()).ifPresent(failure -> {
-            throw describeTableDamage(failure);
-        }));
+        copier.forEachChunk(
+                tables.stream(),
+                table -> copyChunk(table.key()).ifPresent(failure -> {
+                    throw describeTableDamage(failure);
+                }));
         if (base.isPresent()) {
             List<ChunkReference> chunks = version.listDataChunksNotIn(base.get());
             newDataChunks = chunks::stream;
-            base.get().getManifest().damagedKeys().stream().filter(version::isReferenced).forEach(key -> damagedKeys.put(key.format(), key));
+            base.get().getManifest().damagedKeys().stream()
+                    .filter(version::isReferenced)
+                    .forEach(key -> damagedKeys.put(key.format(), key));
         } else {
             newDataChunks = version::scanDataChunks;
         }
@@ -94,10 +102,16 @@ final class ContainerBackup {
             return Format.FIRST_EPOCH;
         }
         Environment environment = repository.getEnvironment();
-        var store = new ContainerStore(source.getObjects(), repository.getIdentity().clusterId(), containerId, Rereader.withBackoff(environment));
+        var store = new ContainerStore(
+                source.getObjects(),
+                repository.getIdentity().clusterId(),
+                containerId,
+                Rereader.withBackoff(environment));
         var tables = new TableStore(store, environment.scheduler(), new BlockCache(0), TableSettings.DEFAULT);
         try {
-            return store.rereadOnFailure(() -> Lineage.load(new MetadataView(containerId, tables.openView(pinned.tables())))).getFirstEpoch();
+            return store.rereadOnFailure(
+                            () -> Lineage.load(new MetadataView(containerId, tables.openView(pinned.tables()))))
+                    .getFirstEpoch();
         } catch (CorruptObjectException failure) {
             lease.verifyPin(containerId);
             throw describeTableDamage(failure);
@@ -114,7 +128,8 @@ final class ContainerBackup {
     /** A damaged chunk does not fail the backup, since it would then prevent every later one. */
     private void copyDataChunk(ChunkKey key) {
         copyChunk(key).ifPresent(failure -> {
-            LoggerFactory.getLogger(ContainerBackup.class).warn("The backup lacks an intact copy of a chunk: {}", failure.getMessage());
+            LoggerFactory.getLogger(ContainerBackup.class)
+                    .warn("The backup lacks an intact copy of a chunk: {}", failure.getMessage());
             damagedKeys.put(key.format(), key);
             copier.salvageChunk(key, source.getObjects(), repository.openDamagedChunks(generation));
         });

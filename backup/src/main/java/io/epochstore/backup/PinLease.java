@@ -89,7 +89,11 @@ final class PinLease implements AutoCloseable {
             request.accept(containerId);
         } catch (RuntimeException failure) {
             LoggerFactory.getLogger(PinLease.class)
-                    .warn("Cannot renew or release pin {} of container {}: {}", pinId, containerId, failure.getMessage());
+                    .warn(
+                            "Cannot renew or release pin {} of container {}: {}",
+                            pinId,
+                            containerId,
+                            failure.getMessage());
         }
     }
 }

@@ -7,6 +7,8 @@ import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Catalog;
 import io.epochstore.backup.repository.ChunkDirectory;
 import io.epochstore.backup.repository.Repository;
+import io.epochstore.backup.repository.Repository.StoredChunk;
+import io.epochstore.backup.repository.Repository.StoredManifest;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.objectstore.ObjectStore;
@@ -24,9 +26,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-
-import io.epochstore.backup.repository.Repository.StoredChunk;
-import io.epochstore.backup.repository.Repository.StoredManifest;
 
 /**
  * Drops backups, and deletes the objects that no other needs. It may run beside backups and other prunes. Methods block.
@@ -72,17 +71,21 @@ public final class Pruner {
                                 repository.listContainerIds(),
                                 containerId -> tryDeleteDropped(catalog, containerId))
                         .contains(false);
-        boolean needsSweep = forcesSweep || !areDiffsComplete || !catalog.attemptNumbers().isEmpty();
+        boolean needsSweep =
+                forcesSweep || !areDiffsComplete || !catalog.attemptNumbers().isEmpty();
         boolean isSwept = needsSweep && trySweep(catalog);
         List<Backup> deleted = areDiffsComplete || isSwept ? catalog.dropped() : List.of();
         if (isSwept || !deleted.isEmpty()) {
             deleted.forEach(backup -> repository.deleteObjects(repository.listContainerIds().stream()
                     .map(containerId -> Repository.formatManifestKey(backup.attemptNumber(), containerId))
                     .toList()));
-            var _ = repository.updateCatalog(
-                    current -> Optional.of(current.completePrune(deleted, isSwept ? catalog.attemptNumbers() : List.of())));
+            var _ = repository.updateCatalog(current ->
+                    Optional.of(current.completePrune(deleted, isSwept ? catalog.attemptNumbers() : List.of())));
         }
-        return new Result(catalog.dropped().stream().map(Backup::backupId).toList(), deletedChunkCount.get(), needsSweep && !isSwept);
+        return new Result(
+                catalog.dropped().stream().map(Backup::backupId).toList(),
+                deletedChunkCount.get(),
+                needsSweep && !isSwept);
     }
 
     /** Returns false if an interrupted or concurrent prune has deleted a table or manifest that a diff needs. */
@@ -120,12 +123,17 @@ public final class Pruner {
                 .filter(previous -> previous.getManifest().generation() == generation && previous.isReferenced(key))
                 .isPresent();
         // The tables come last, since the scan reads them.
-        deleteChunks(generation, isContinued ? version.listDataChunksNotIn(next).stream() : version.scanDataChunks(), isNeeded);
+        deleteChunks(
+                generation,
+                isContinued ? version.listDataChunksNotIn(next).stream() : version.scanDataChunks(),
+                isNeeded);
         repository.deleteObjects(version.getManifest().damagedKeys().stream()
-                .filter(key -> !isNeeded.test(key) && !(isContinued && next.getManifest().damagedKeys().contains(key)))
+                .filter(key -> !isNeeded.test(key)
+                        && !(isContinued && next.getManifest().damagedKeys().contains(key)))
                 .map(key -> repository.openDamagedChunks(generation).formatPath(key.format()))
                 .toList());
-        deleteChunks(generation, (isContinued ? version.listTablesNotIn(next) : version.listTables()).stream(), isNeeded);
+        deleteChunks(
+                generation, (isContinued ? version.listTablesNotIn(next) : version.listTables()).stream(), isNeeded);
     }
 
     private void deleteChunks(int generation, Stream<ChunkReference> chunks, Predicate<ChunkKey> isNeeded) {
@@ -147,7 +155,8 @@ public final class Pruner {
         }
         var references = new RetainedReferences(repository);
         try {
-            for (Iterator<List<StoredChunk>> pages = Iterators.partition(repository.listChunks().iterator(), ObjectStore.MAX_DELETE_KEYS);
+            for (Iterator<List<StoredChunk>> pages =
+                            Iterators.partition(repository.listChunks().iterator(), ObjectStore.MAX_DELETE_KEYS);
                     pages.hasNext(); ) {
                 List<StoredChunk> page = pages.next();
                 // Only a catalog that follows the listing has registered every attempt that uploaded a listed chunk.
@@ -155,7 +164,10 @@ public final class Pruner {
                 if (!catalog.areAttemptsSuperseded()) {
                     return false;
                 }
-                deletePaths(page.stream().filter(chunk -> !references.isNeeded(chunk, catalog)).map(StoredChunk::path).toList());
+                deletePaths(page.stream()
+                        .filter(chunk -> !references.isNeeded(chunk, catalog))
+                        .map(StoredChunk::path)
+                        .toList());
             }
         } catch (CorruptObjectException failure) {
             if (repository.readCatalog().backups().containsAll(references.listReadBackups())) {
@@ -163,11 +175,13 @@ public final class Pruner {
             }
             return false;
         }
-        Set<Integer> retainedAttempts = initial.backups().stream().map(Backup::attemptNumber).collect(Collectors.toSet());
+        Set<Integer> retainedAttempts =
+                initial.backups().stream().map(Backup::attemptNumber).collect(Collectors.toSet());
         repository.deleteObjects(repository
                 .listManifests()
-                .filter(manifest -> manifest.attemptNumber() <= initial.backups().getLast().baseNumber()
-                        && !retainedAttempts.contains(manifest.attemptNumber()))
+                .filter(manifest ->
+                        manifest.attemptNumber() <= initial.backups().getLast().baseNumber()
+                                && !retainedAttempts.contains(manifest.attemptNumber()))
                 .map(StoredManifest::path)
                 .toList());
         return true;

@@ -4,12 +4,11 @@ import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Catalog;
 import io.epochstore.backup.repository.Repository;
+import io.epochstore.backup.repository.Repository.StoredChunk;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-
-import io.epochstore.backup.repository.Repository.StoredChunk;
 
 /** Decides which listed chunks the retained backups need. One task uses it; methods block. */
 final class RetainedReferences {
@@ -32,8 +31,9 @@ final class RetainedReferences {
             versions.clear();
         }
         return catalog.backups().reversed().stream()
-                        .map(this::loadVersion)
-                        .anyMatch(version -> version.getManifest().generation() == chunk.generation() && version.isReferenced(chunk.key()));
+                .map(this::loadVersion)
+                .anyMatch(version ->
+                        version.getManifest().generation() == chunk.generation() && version.isReferenced(chunk.key()));
     }
 
     Set<Backup> listReadBackups() {

@@ -1,5 +1,8 @@
 package io.epochstore.backup;
 
+import static io.epochstore.backup.RecordedSegment.require;
+
+import io.epochstore.backup.TestSite.Host;
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.repository.Backup;
@@ -25,10 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-
-import static io.epochstore.backup.RecordedSegment.require;
-
-import io.epochstore.backup.TestSite.Host;
 
 /**
  * One run: backups and prunes beside a workload under faults, a restore under faults, and then backups of both histories into the
@@ -65,7 +64,8 @@ public final class BackupSimulation {
 
     /** Prints the lowest failing seed of the range {@code arguments[0]} to {@code arguments[1]}, for {@code mutants/check}. */
     public static void main(String[] arguments) {
-        SeedRunner.exitOnFirstFailure(Long.parseLong(arguments[0]), Long.parseLong(arguments[1]), BackupSimulation::runSeed);
+        SeedRunner.exitOnFirstFailure(
+                Long.parseLong(arguments[0]), Long.parseLong(arguments[1]), BackupSimulation::runSeed);
     }
 
     static void runSeed(long seed) {
@@ -73,7 +73,8 @@ public final class BackupSimulation {
     }
 
     private void runPhases() {
-        source.addBuckets(BucketRecord.Role.LOG, TestCluster.listBucketNames("log", choices.drawElement(List.of(0, 0, 1, 3))));
+        source.addBuckets(
+                BucketRecord.Role.LOG, TestCluster.listBucketNames("log", choices.drawElement(List.of(0, 0, 1, 3))));
         source.createBackup();
         site.store.addObserver(this::observeRequest);
         site.store.setFaultInjector(this::chooseFault);
@@ -81,7 +82,10 @@ public final class BackupSimulation {
         for (int containerId : source.listContainerIds()) {
             IntStream.range(0, 3).forEach(_ -> tasks.add(scheduler.forkAction("client", () -> runClient(containerId))));
             tasks.add(repeatAction(20_000, () -> source.startOwner(containerId)));
-            tasks.add(repeatAction(10_000, () -> source.callOwner(containerId, choices.drawOneIn(2) ? Container::compactNow : Container::collectNow)));
+            tasks.add(repeatAction(
+                    10_000,
+                    () -> source.callOwner(
+                            containerId, choices.drawOneIn(2) ? Container::compactNow : Container::collectNow)));
         }
         tasks.add(repeatAction(3000, () -> tryBackup(source)));
         tasks.add(repeatAction(choices.drawMagnitude(3000, 100_000), () -> tryBackup(source)));
@@ -94,7 +98,8 @@ public final class BackupSimulation {
         running = false;
         tasks.forEach(scheduler::await);
 
-        Backup backup = choices.drawElement(site.snapshotRepository().readCatalog().backups());
+        Backup backup =
+                choices.drawElement(site.snapshotRepository().readCatalog().backups());
         TestCluster restored = restoreBackup(backup);
         site.store.setFaultInjector(_ -> new StoreFault.None());
         verifyRestoredCluster(restored, backup);
@@ -131,20 +136,27 @@ public final class BackupSimulation {
 
     /** A low rate leaves compaction and collection time to remove every chunk that no pin keeps. */
     private void tryBackup(TestCluster cluster) {
-        var settings = new CopySettings(choices.drawMagnitude(1000, 1_000_000), 1000, choices.drawMagnitude(3000, 300_000));
+        var settings =
+                new CopySettings(choices.drawMagnitude(1000, 1_000_000), 1000, choices.drawMagnitude(3000, 300_000));
         try {
             tryCommand("backup", host -> cluster.createBackup(host, settings, pinTimeout, new Progress()))
-                    .ifPresent(backup -> require(backup.damagedChunkCount() == 0, "PinnedChunksExist: backup " + backup.backupId() + " found damaged chunks"));
+                    .ifPresent(backup -> require(
+                            backup.damagedChunkCount() == 0,
+                            "PinnedChunksExist: backup " + backup.backupId() + " found damaged chunks"));
         } catch (CorruptObjectException failure) {
             throw new AssertionError("PinnedChunksExist: " + failure.getMessage(), failure);
         }
     }
 
     private void tryPrune() {
-        UnaryOperator<List<Backup>> selectObsolete = backups ->
-                backups.stream().limit(backups.size() - 1L).filter(_ -> choices.drawOneIn(3)).toList();
+        UnaryOperator<List<Backup>> selectObsolete = backups -> backups.stream()
+                .limit(backups.size() - 1L)
+                .filter(_ -> choices.drawOneIn(3))
+                .toList();
         try {
-            tryCommand("prune", host -> new Pruner(host.openRepository()).pruneBackups(selectObsolete, choices.drawOneIn(4)));
+            tryCommand(
+                    "prune",
+                    host -> new Pruner(host.openRepository()).pruneBackups(selectObsolete, choices.drawOneIn(4)));
         } catch (CorruptObjectException failure) {
             throw new AssertionError("BackupsAreComplete: " + failure.getMessage(), failure);
         }
@@ -166,7 +178,9 @@ public final class BackupSimulation {
                         host.openRepository(),
                         new RestoreTarget(
                                 bucketNames.stream().map(host::openBucket).toList(),
-                                TestCluster.listBucketNames("target-added", backup.addedChunkBuckets().size()),
+                                TestCluster.listBucketNames(
+                                        "target-added",
+                                        backup.addedChunkBuckets().size()),
                                 logNames,
                                 host::openBucket,
                                 _ -> {}),
@@ -193,7 +207,8 @@ public final class BackupSimulation {
         segments.forEach(segment -> segment.verifyRestored(restored, backup));
         site.sleep(Duration.ofMillis(2 * MAX_FAULT_MILLIS));
         for (int containerId : restored.listContainerIds()) {
-            List<Pin> pins = restored.callOwner(containerId, owner -> owner.getPins().listPins());
+            List<Pin> pins =
+                    restored.callOwner(containerId, owner -> owner.getPins().listPins());
             require(pins.isEmpty(), "RestoredStoreIsSound: it has the pins " + pins);
             new RecordedSegment(site, restored, containerId, "after-restore").appendBytes(100);
             restored.callOwner(containerId, Container::compactNow);
@@ -209,7 +224,8 @@ public final class BackupSimulation {
         site.sleep(pinTimeout.plusSeconds(10));
         for (int containerId : source.listContainerIds()) {
             source.callOwner(containerId, Container::collectNow);
-            List<Pin> pins = source.callOwner(containerId, owner -> owner.getPins().listPins());
+            List<Pin> pins =
+                    source.callOwner(containerId, owner -> owner.getPins().listPins());
             require(pins.isEmpty(), "AbandonedPinsExpire: container " + containerId + " has " + pins);
         }
     }
@@ -228,15 +244,21 @@ public final class BackupSimulation {
         Pruner.Result result = site.runCommand(
                 "prune",
                 host -> new Pruner(host.openRepository())
-                        .pruneBackups(backups -> backups.subList(0, choices.random().nextInt(backups.size())), /* forcesSweep= */ true));
+                        .pruneBackups(
+                                backups -> backups.subList(0, choices.random().nextInt(backups.size())),
+                                /* forcesSweep= */ true));
         verifyBackups();
         Set<String> leakedPaths = site.findLeakedObjects();
-        require(!result.sweepPending() && leakedPaths.isEmpty(), "PruneDeletesAllGarbage: " + result + " left " + leakedPaths);
+        require(
+                !result.sweepPending() && leakedPaths.isEmpty(),
+                "PruneDeletesAllGarbage: " + result + " left " + leakedPaths);
     }
 
     private void observeRequest(StoreRequest request) {
-        if (request.key().startsWith(TestSite.REPOSITORY + "/catalog/") && request.operation() == StoreRequest.Operation.CREATE
-                || (request.key().startsWith(TestSite.REPOSITORY) && request.operation() == StoreRequest.Operation.DELETE)) {
+        if (request.key().startsWith(TestSite.REPOSITORY + "/catalog/")
+                        && request.operation() == StoreRequest.Operation.CREATE
+                || (request.key().startsWith(TestSite.REPOSITORY)
+                        && request.operation() == StoreRequest.Operation.DELETE)) {
             if (choices.drawOneIn(DELETES_PER_CHECK)) {
                 scheduler.start("verify", this::verifyBackups);
             }
@@ -254,7 +276,8 @@ public final class BackupSimulation {
         }
         // Most requests are reads by nodes, but most hazards are in writes.
         int rarity = request.operation() == StoreRequest.Operation.READ ? 5 : 1;
-        if (choices.drawOneIn(rarity * requestsPerProcessFault / (request.clientName().startsWith("node") ? 1 : 3))) {
+        if (choices.drawOneIn(
+                rarity * requestsPerProcessFault / (request.clientName().startsWith("node") ? 1 : 3))) {
             site.findProcess(request.clientName()).ifPresent(this::pauseOrKill);
         }
         if (!choices.drawOneIn(rarity * requestsPerStoreFault)) {
@@ -269,7 +292,9 @@ public final class BackupSimulation {
                 new StoreFault.ExecuteLate(delay),
                 new StoreFault.Duplicate(delay),
                 new StoreFault.PartialDelete(),
-                request.key().contains("/table/") || request.key().contains("/pack/") || request.key().contains("/segment/")
+                request.key().contains("/table/")
+                                || request.key().contains("/pack/")
+                                || request.key().contains("/segment/")
                         ? choices.drawElement(List.of(new StoreFault.CorruptResponse(), new StoreFault.ReportAbsent()))
                         : new StoreFault.None()));
     }

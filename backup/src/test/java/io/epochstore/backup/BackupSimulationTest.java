@@ -10,6 +10,7 @@ class BackupSimulationTest {
 
     @Test
     void invariantsHoldUnderFaults() {
-        SeedRunner.assertNoFailures(SeedRunner.findFailures("seed", LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT), BackupSimulation::runSeed));
+        SeedRunner.assertNoFailures(SeedRunner.findFailures(
+                "seed", LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT), BackupSimulation::runSeed));
     }
 }

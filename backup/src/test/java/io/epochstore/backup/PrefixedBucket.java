@@ -30,7 +30,8 @@ record PrefixedBucket(ObjectStore delegate, String name) implements ObjectStore 
         return new DeleteResult(
                 result.deletedKeys().stream().map(this::removePrefix).toList(),
                 result.failures().stream()
-                        .map(failure -> new DeleteResult.Failure(removePrefix(failure.key()), failure.kind(), failure.message()))
+                        .map(failure -> new DeleteResult.Failure(
+                                removePrefix(failure.key()), failure.kind(), failure.message()))
                         .toList());
     }
 
@@ -38,7 +39,9 @@ record PrefixedBucket(ObjectStore delegate, String name) implements ObjectStore 
     public ListPage list(String prefix, @Nullable String cursor) {
         ListPage page = delegate.list(addPrefix(prefix), cursor);
         return new ListPage(
-                page.objects().stream().map(entry -> new ListPage.Entry(removePrefix(entry.key()), entry.sizeBytes())).toList(),
+                page.objects().stream()
+                        .map(entry -> new ListPage.Entry(removePrefix(entry.key()), entry.sizeBytes()))
+                        .toList(),
                 page.nextCursor());
     }
 

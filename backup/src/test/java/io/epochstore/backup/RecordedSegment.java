@@ -1,5 +1,7 @@
 package io.epochstore.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.ContainerException;
@@ -20,7 +22,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A segment with one client, which records when each of its changes was requested and acknowledged. Methods block. */
 final class RecordedSegment {
@@ -50,9 +51,11 @@ final class RecordedSegment {
         this.containerId = containerId;
         this.name = name;
         requestedCreateMillis = site.simulation.getTimeMillis();
-        segmentId = cluster.callOwner(containerId, owner -> owner.createSegment(name, RetentionPolicy.KEEP_ALL, 1)).segmentId();
+        segmentId = cluster.callOwner(containerId, owner -> owner.createSegment(name, RetentionPolicy.KEEP_ALL, 1))
+                .segmentId();
         createMillis = site.simulation.getTimeMillis();
-        generation = cluster.callOwner(containerId, owner -> owner.openWriters(List.of(new WriterKey(segmentId, WRITER_ID)), 1))
+        generation = cluster.callOwner(
+                        containerId, owner -> owner.openWriters(List.of(new WriterKey(segmentId, WRITER_ID)), 1))
                 .getFirst()
                 .getOrThrow()
                 .generation();
@@ -66,15 +69,27 @@ final class RecordedSegment {
         long offset = getLength();
         long sequence = ++lastSequence;
         byte[] bytes = generateBytes(offset, length);
-        long storedOffset = cluster.callOwner(containerId, owner -> owner.append(
-                        List.of(new Append(segmentId, WRITER_ID, generation, sequence, sequence - 1, offset, Checksums.computeCrc32c(bytes, 0, length), Unpooled.wrappedBuffer(bytes))),
-                        () -> {})
-                .thenApply(outcomes -> outcomes.getFirst().getOrThrow()));
+        long storedOffset = cluster.callOwner(
+                containerId,
+                owner -> owner.append(
+                                List.of(new Append(
+                                        segmentId,
+                                        WRITER_ID,
+                                        generation,
+                                        sequence,
+                                        sequence - 1,
+                                        offset,
+                                        Checksums.computeCrc32c(bytes, 0, length),
+                                        Unpooled.wrappedBuffer(bytes))),
+                                () -> {})
+                        .thenApply(outcomes -> outcomes.getFirst().getOrThrow()));
         acknowledgedLengths.put(site.simulation.getTimeMillis(), storedOffset + length);
     }
 
     void truncateTo(long offset) {
-        requestedStartOffsets.put(site.simulation.getTimeMillis(), Math.max(offset, requestedStartOffsets.lastEntry().getValue()));
+        requestedStartOffsets.put(
+                site.simulation.getTimeMillis(),
+                Math.max(offset, requestedStartOffsets.lastEntry().getValue()));
         SegmentInfo info = cluster.callOwner(containerId, owner -> owner.truncateSegment(segmentId, offset));
         acknowledgedStartOffsets.put(site.simulation.getTimeMillis(), info.startOffset());
     }
@@ -104,19 +119,29 @@ final class RecordedSegment {
         }
         SegmentInfo info = found.get();
         require(requestedCreateMillis <= endMillis && deleteMillis >= startMillis, label + " exists");
-        require(info.length() >= acknowledgedLengths.lowerEntry(startMillis).getValue(), label + " ends at " + info.length());
         require(
-                info.startOffset() >= acknowledgedStartOffsets.lowerEntry(startMillis).getValue()
-                        && info.startOffset() <= requestedStartOffsets.floorEntry(endMillis).getValue(),
+                info.length() >= acknowledgedLengths.lowerEntry(startMillis).getValue(),
+                label + " ends at " + info.length());
+        require(
+                info.startOffset()
+                                >= acknowledgedStartOffsets
+                                        .lowerEntry(startMillis)
+                                        .getValue()
+                        && info.startOffset()
+                                <= requestedStartOffsets.floorEntry(endMillis).getValue(),
                 label + " starts at " + info.startOffset());
         require(
-                Arrays.equals(readBytes(restored, info), generateBytes(info.startOffset(), (int) (info.length() - info.startOffset()))),
+                Arrays.equals(readBytes(restored, info), generateBytes(info.startOffset(), (int)
+                        (info.length() - info.startOffset()))),
                 label + " has other bytes");
     }
 
     private byte[] readBytes(TestCluster source, SegmentInfo info) {
-        return source.callOwner(containerId, owner -> owner.openRead(info.segmentId(), info.startOffset(), Long.MAX_VALUE)
-                .thenCompose(read -> readRemaining(read, new ByteArrayOutputStream()).whenComplete((_, _) -> read.close())));
+        return source.callOwner(
+                containerId,
+                owner -> owner.openRead(info.segmentId(), info.startOffset(), Long.MAX_VALUE)
+                        .thenCompose(read ->
+                                readRemaining(read, new ByteArrayOutputStream()).whenComplete((_, _) -> read.close())));
     }
 
     private static CompletableFuture<byte[]> readRemaining(RangeRead read, ByteArrayOutputStream output) {

@@ -1,5 +1,8 @@
 package io.epochstore.backup;
 
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.backup.TestSite.Host;
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.repository.Backup;
@@ -38,15 +41,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
-
-import io.epochstore.backup.TestSite.Host;
 
 /** Production containers in the buckets of a {@link TestSite}. Each owner is a process of its own, and a replaced one keeps running. */
 final class TestCluster {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_ATTEMPTS = 100;
-    private static final Set<ErrorCode> RETRYABLE_CODES = EnumSet.of(ErrorCode.NOT_OWNER, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED);
+    private static final Set<ErrorCode> RETRYABLE_CODES =
+            EnumSet.of(ErrorCode.NOT_OWNER, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.OVERLOADED);
 
     private final TestSite site;
     private final ClusterRecord cluster;
@@ -62,7 +63,9 @@ final class TestCluster {
     /** Serves the formatted buckets {@code bucketNames}. */
     TestCluster(TestSite site, List<String> bucketNames) {
         this.site = site;
-        cluster = ClusterRecord.load(bucketNames.stream().map(name -> new PrefixedBucket(site.store.getBackingStore(), name)).toList());
+        cluster = ClusterRecord.load(bucketNames.stream()
+                .map(name -> new PrefixedBucket(site.store.getBackingStore(), name))
+                .toList());
         config = drawConfig(site.choices);
         listContainerIds().forEach(this::startOwner);
     }
@@ -75,7 +78,11 @@ final class TestCluster {
         List<String> names = listBucketNames("source", formatBucketCount);
         site.runCommand(
                 "operator",
-                host -> ClusterRecord.format(names.stream().map(host::openRetryingBucket).toList(), names, containerCount, site.choices.random()));
+                host -> ClusterRecord.format(
+                        names.stream().map(host::openRetryingBucket).toList(),
+                        names,
+                        containerCount,
+                        site.choices.random()));
         return new TestCluster(site, names);
     }
 
@@ -83,11 +90,28 @@ final class TestCluster {
     private static ContainerConfig drawConfig(RandomChoices choices) {
         int targetChunkBytes = choices.drawMagnitude(1000, 20_000);
         return ContainerConfig.DEFAULT
-                .withCheckpoint(new CheckpointSettings(choices.drawMagnitude(1000, 20_000), 16, choices.drawDuration(500, 5000), choices.drawMagnitude(300, 10_000), 2))
-                .withTable(new TableSettings(256, choices.drawMagnitude(512, 4096), choices.drawMagnitude(2, 4), 1024, 3))
+                .withCheckpoint(new CheckpointSettings(
+                        choices.drawMagnitude(1000, 20_000),
+                        16,
+                        choices.drawDuration(500, 5000),
+                        choices.drawMagnitude(300, 10_000),
+                        2))
+                .withTable(
+                        new TableSettings(256, choices.drawMagnitude(512, 4096), choices.drawMagnitude(2, 4), 1024, 3))
                 .withCompaction(new CompactionSettings(
-                        choices.drawDuration(500, 5000), targetChunkBytes, targetChunkBytes / 4, Duration.ofMinutes(1), choices.drawDuration(2000, 20_000), Duration.ofSeconds(2), Duration.ZERO))
-                .withGc(new GcSettings(choices.drawDuration(300, 3000), choices.drawMagnitude(4, 50), Duration.ofSeconds(30), List.of(Duration.ofSeconds(5), Duration.ofMinutes(1)), Duration.ofSeconds(20)))
+                        choices.drawDuration(500, 5000),
+                        targetChunkBytes,
+                        targetChunkBytes / 4,
+                        Duration.ofMinutes(1),
+                        choices.drawDuration(2000, 20_000),
+                        Duration.ofSeconds(2),
+                        Duration.ZERO))
+                .withGc(new GcSettings(
+                        choices.drawDuration(300, 3000),
+                        choices.drawMagnitude(4, 50),
+                        Duration.ofSeconds(30),
+                        List.of(Duration.ofSeconds(5), Duration.ofMinutes(1)),
+                        Duration.ofSeconds(20)))
                 .withJournalRecordsPerEpoch(choices.drawMagnitude(50, 400));
     }
 
@@ -98,7 +122,13 @@ final class TestCluster {
     void addBuckets(BucketRecord.Role role, List<String> names) {
         site.runCommand(
                 "operator",
-                host -> new BucketEditor(cluster, cluster.bucketNames().stream().map(host::openRetryingBucket).toList(), host::openBucket, host.getEnvironment())
+                host -> new BucketEditor(
+                                cluster,
+                                cluster.bucketNames().stream()
+                                        .map(host::openRetryingBucket)
+                                        .toList(),
+                                host::openBucket,
+                                host.getEnvironment())
                         .changeBuckets(role, names, List.of()));
     }
 
@@ -108,10 +138,18 @@ final class TestCluster {
         MonitoredBuckets buckets = openBuckets(host);
         var _ = host.getEnvironment().scheduler().forkAction("load-record", buckets::loadRecord);
         tickRepeatedly(buckets, host.getEnvironment().scheduler().newSerialExecutor());
-        Container container = new ContainerRuntime(host.getEnvironment(), buckets, UnpooledByteBufAllocator.DEFAULT, cluster, host.process().getName(), config)
+        Container container = new ContainerRuntime(
+                        host.getEnvironment(),
+                        buckets,
+                        UnpooledByteBufAllocator.DEFAULT,
+                        cluster,
+                        host.process().getName(),
+                        config)
                 .createContainer(containerId);
         var _ = container.open(TakeoverHint.NONE);
-        Futures.addListener(container.getTermination(), () -> site.simulation.schedule(Duration.ofSeconds(1), host.process()::kill));
+        Futures.addListener(
+                container.getTermination(),
+                () -> site.simulation.schedule(Duration.ofSeconds(1), host.process()::kill));
         ownersByContainer.computeIfAbsent(containerId, _ -> new ArrayList<>()).add(new Owner(host, container));
     }
 
@@ -125,7 +163,8 @@ final class TestCluster {
             owners.removeIf(owner -> !owner.isAlive());
             Owner owner = site.choices.drawOneIn(4) ? site.choices.drawElement(owners) : owners.getLast();
             Scheduler node = owner.host().getEnvironment().scheduler();
-            CompletableFuture<Optional<T>> response = node.fork("request", () -> Optional.ofNullable(node.await(request.apply(owner.container()))));
+            CompletableFuture<Optional<T>> response =
+                    node.fork("request", () -> Optional.ofNullable(node.await(request.apply(owner.container()))));
             try {
                 if (caller.awaitCompletion(response, REQUEST_TIMEOUT.multipliedBy(attemptCount + 1))) {
                     return castResult(Futures.getCompleted(response));
@@ -137,7 +176,8 @@ final class TestCluster {
                 caller.sleep(Duration.ofMillis(100));
             }
         }
-        throw new AssertionError("ContainersAnswer: container " + containerId + " answered none of " + MAX_ATTEMPTS + " attempts");
+        throw new AssertionError(
+                "ContainersAnswer: container " + containerId + " answered none of " + MAX_ATTEMPTS + " attempts");
     }
 
     <T> T callOwner(int containerId, Function<Container, CompletableFuture<T>> request) {
@@ -150,12 +190,14 @@ final class TestCluster {
     }
 
     Backup createBackup(Host host, CopySettings settings, Duration pinTimeout, Progress progress) {
-        Repository repository = Repository.openOrCreate(host.openRetryingBucket(TestSite.REPOSITORY), cluster, host.getEnvironment(), () -> {});
+        Repository repository = Repository.openOrCreate(
+                host.openRetryingBucket(TestSite.REPOSITORY), cluster, host.getEnvironment(), () -> {});
         return new BackupCreator(repository, connect(host), settings, pinTimeout, progress).createBackup();
     }
 
     Backup createBackup() {
-        return site.runCommand("backup", host -> createBackup(host, TestSite.SMALL_PARTS, Duration.ofMinutes(15), new Progress()));
+        return site.runCommand(
+                "backup", host -> createBackup(host, TestSite.SMALL_PARTS, Duration.ofMinutes(15), new Progress()));
     }
 
     SourceCluster connect(Host host) {
@@ -166,12 +208,14 @@ final class TestCluster {
         return new SourceCluster() {
             @Override
             public byte[] createPin(int containerId, long pinId, Duration timeout, String reason) {
-                return callOwner(scheduler, containerId, owner -> owner.getPins().createPin(pinId, timeout, reason));
+                return callOwner(
+                        scheduler, containerId, owner -> owner.getPins().createPin(pinId, timeout, reason));
             }
 
             @Override
             public boolean renewPin(int containerId, long pinId) {
-                return callOwner(scheduler, containerId, owner -> owner.getPins().renewPin(pinId));
+                return callOwner(
+                        scheduler, containerId, owner -> owner.getPins().renewPin(pinId));
             }
 
             @Override
@@ -197,16 +241,24 @@ final class TestCluster {
             MonitoredBuckets buckets = openBuckets(host);
             buckets.loadRecord();
             var _ = buckets.findUnusableBuckets(Duration.ofSeconds(10));
-            return new Fsck(buckets.openRetryingStore(), buckets, cluster, host.getEnvironment(), FsckOptions.FULL).run();
+            return new Fsck(buckets.openRetryingStore(), buckets, cluster, host.getEnvironment(), FsckOptions.FULL)
+                    .run();
         });
     }
 
     void killOwners() {
-        ownersByContainer.values().forEach(owners -> owners.forEach(owner -> owner.host().process().kill()));
+        ownersByContainer
+                .values()
+                .forEach(
+                        owners -> owners.forEach(owner -> owner.host().process().kill()));
     }
 
     private MonitoredBuckets openBuckets(Host host) {
-        return new MonitoredBuckets(cluster, cluster.bucketNames().stream().map(host::openBucket).toList(), host::openBucket, host.getEnvironment());
+        return new MonitoredBuckets(
+                cluster,
+                cluster.bucketNames().stream().map(host::openBucket).toList(),
+                host::openBucket,
+                host.getEnvironment());
     }
 
     private static void tickRepeatedly(MonitoredBuckets buckets, SerialExecutor executor) {

@@ -55,7 +55,8 @@ final class TestSite {
         }
 
         Repository openRepository() {
-            return Repository.open(openRetryingBucket(REPOSITORY), getEnvironment()).orElseThrow();
+            return Repository.open(openRetryingBucket(REPOSITORY), getEnvironment())
+                    .orElseThrow();
         }
     }
 
@@ -85,7 +86,8 @@ final class TestSite {
     <T> Optional<T> tryRunCommand(String role, Function<Host, T> command) {
         Host host = startHost(role);
         CompletableFuture<T> result = host.getEnvironment().scheduler().fork(role, () -> command.apply(host));
-        while (!environment.scheduler().awaitCompletion(result, Duration.ofSeconds(1)) && !host.process().isKilled()) {}
+        while (!environment.scheduler().awaitCompletion(result, Duration.ofSeconds(1))
+                && !host.process().isKilled()) {}
         host.process().kill();
         return result.isDone() ? Optional.of(Futures.getCompleted(result)) : Optional.empty();
     }
@@ -103,7 +105,8 @@ final class TestSite {
     Repository snapshotRepository() {
         var copy = new InMemoryObjectStore(simulation::getTimeMillis);
         copy.getObjects().putAll(getObjects(REPOSITORY));
-        return Repository.open(new PrefixedBucket(copy, REPOSITORY), environment).orElseThrow();
+        return Repository.open(new PrefixedBucket(copy, REPOSITORY), environment)
+                .orElseThrow();
     }
 
     /** Returns the chunks and manifests in the repository that no retained backup references. */
@@ -115,9 +118,12 @@ final class TestSite {
         for (Backup backup : repository.readCatalog().backups()) {
             for (int containerId : repository.listContainerIds()) {
                 StoredVersion version = StoredVersion.read(repository, backup, containerId);
-                ChunkDirectory directory = repository.openChunks(version.getManifest().generation());
+                ChunkDirectory directory =
+                        repository.openChunks(version.getManifest().generation());
                 paths.remove(Repository.formatManifestKey(backup.attemptNumber(), containerId));
-                version.scanChunks().forEach(chunk -> paths.remove(directory.formatPath(chunk.key().format())));
+                version.scanChunks()
+                        .forEach(chunk ->
+                                paths.remove(directory.formatPath(chunk.key().format())));
             }
         }
         return paths;
@@ -127,8 +133,10 @@ final class TestSite {
     List<String> verifyBackups() {
         Repository repository = snapshotRepository();
         return repository.readCatalog().backups().stream()
-                .map(backup -> new BackupVerifier(repository, Optional.empty(), CopySettings.DEFAULT, new Progress()).verifyBackup(backup))
-                .flatMap(report -> report.problems().stream().map(problem -> "backup " + report.backupId() + ": " + problem))
+                .map(backup -> new BackupVerifier(repository, Optional.empty(), CopySettings.DEFAULT, new Progress())
+                        .verifyBackup(backup))
+                .flatMap(report ->
+                        report.problems().stream().map(problem -> "backup " + report.backupId() + ": " + problem))
                 .toList();
     }
 

@@ -1,7 +1,6 @@
 package io.epochstore.cli;
 
 import io.epochstore.backup.BackupFailedException;
-
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.client.EpochstoreException;

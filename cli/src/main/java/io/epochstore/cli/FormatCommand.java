@@ -15,7 +15,6 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.server.assignment.Coordinator;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -1,11 +1,10 @@
 package io.epochstore.cli;
 
-import io.epochstore.cli.backup.BackupCommands;
-import io.epochstore.cli.backup.RestoreCommand;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.epochstore.cli.backup.BackupCommands;
+import io.epochstore.cli.backup.RestoreCommand;
 import io.epochstore.cli.client.ClusterCommands;
 import io.epochstore.cli.client.ContainerCommands;
 import io.epochstore.cli.client.GcCommands;

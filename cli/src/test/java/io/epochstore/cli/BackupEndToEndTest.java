@@ -1,8 +1,22 @@
 package io.epochstore.cli;
 
 import static io.epochstore.cli.RepairEndToEndTest.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.client.ClientConfig;
+import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentInfo;
+import io.epochstore.localcluster.LocalCluster;
+import io.epochstore.objectstore.s3.StoreUri;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The procedures of {@code docs/backup.md}, with real processes. */
 @Timeout(180)
@@ -24,25 +38,34 @@ class BackupEndToEndTest {
 
             runCommand(ExitCodes.NOT_FOUND, "backup", "list", repository);
             runCommand(ExitCodes.INVALID_INPUT, "backup", "create", "--repository=" + root, store, server);
-            assertThat(runCommand(0, "backup", "create", repository, store, server)).startsWith("Created backup 1 ");
+            assertThat(runCommand(0, "backup", "create", repository, store, server))
+                    .startsWith("Created backup 1 ");
             runCommand(0, "container", "compact", "--all", server);
             runCommand(0, "segment", "append", "truck", input, server);
             runCommand(0, "segment", "truncate", "truck", "5", server);
-            assertThat(runCommand(0, "backup", "create", repository, store, server, "--json")).contains("\"backupId\":2");
+            assertThat(runCommand(0, "backup", "create", repository, store, server, "--json"))
+                    .contains("\"backupId\":2");
             assertThat(runCommand(0, "pin", "list", server, "--json")).isEqualToIgnoringNewLines("{\"pins\":[]}");
             runCommand(0, "segment", "delete", "truck", server);
 
             runCommand(ExitCodes.INVALID_INPUT, "backup", "prune", repository);
-            assertThat(runCommand(0, "backup", "prune", "--keep-within=1h", repository)).contains("[]");
-            assertThat(runCommand(0, "backup", "prune", "--keep-last=1", repository)).contains("[1]");
+            assertThat(runCommand(0, "backup", "prune", "--keep-within=1h", repository))
+                    .contains("[]");
+            assertThat(runCommand(0, "backup", "prune", "--keep-last=1", repository))
+                    .contains("[1]");
             runCommand(ExitCodes.NOT_FOUND, "backup", "verify", "--backup=1", repository);
             assertThat(runCommand(0, "backup", "verify", repository, store)).contains("1 segments with 18.0 MB");
-            assertThat(runCommand(0, "backup", "list", repository, "--segments")).isEqualToIgnoringNewLines("truck\t5\t18000000");
+            assertThat(runCommand(0, "backup", "list", repository, "--segments"))
+                    .isEqualToIgnoringNewLines("truck\t5\t18000000");
 
             processes.killNodes();
             StoreUri target = root.appendPrefix("restored/");
             String[] restore = {
-                "restore", repository, "--store=" + target, "--added-store=" + root.appendPrefix("restored-added/"), "--log-store=" + root.appendPrefix("restored-log/")
+                "restore",
+                repository,
+                "--store=" + target,
+                "--added-store=" + root.appendPrefix("restored-added/"),
+                "--log-store=" + root.appendPrefix("restored-log/")
             };
             runCommand(ExitCodes.INVALID_INPUT, "restore", repository, "--store=" + target);
             runCommand(ExitCodes.INVALID_INPUT, "restore", repository, store, restore[3]);
@@ -57,11 +80,15 @@ class BackupEndToEndTest {
             try (EpochstoreClient client = EpochstoreClient.connect(new ClientConfig(processes.getNodeAddresses()))) {
                 SegmentInfo segment = client.getSegmentInfo("truck").join();
                 assertThat(segment.startOffset()).isEqualTo(5);
-                assertThat(client.read(segment.segmentId(), 5, 3 * bytes.length).join().toByteArray())
+                assertThat(client.read(segment.segmentId(), 5, 3 * bytes.length)
+                                .join()
+                                .toByteArray())
                         .isEqualTo(Bytes.concat(Arrays.copyOfRange(bytes, 5, bytes.length), bytes, bytes));
-                assertThat(client.getAdmin().getTopology().join().getRetentionPaused()).isTrue();
+                assertThat(client.getAdmin().getTopology().join().getRetentionPaused())
+                        .isTrue();
             }
-            assertThat(runCommand(0, "backup", "create", repository, "--store=" + target, server)).startsWith("Created backup 3 ");
+            assertThat(runCommand(0, "backup", "create", repository, "--store=" + target, server))
+                    .startsWith("Created backup 3 ");
             runCommand(0, "backup", "verify", repository);
         }
     }

@@ -70,14 +70,19 @@ public final class ChunkCopier {
             }
         };
         try {
-            for (Iterator<ChunkReference> remaining = chunks.iterator(); failure.get() == null && remaining.hasNext(); ) {
+            for (Iterator<ChunkReference> remaining = chunks.iterator();
+                    failure.get() == null && remaining.hasNext(); ) {
                 ChunkReference chunk = remaining.next();
-                long chargedBytes = Math.clamp(chunk.sizeBytes(), settings.memoryBytes() / MAX_CONCURRENT_CHUNKS, settings.memoryBytes());
+                long chargedBytes = Math.clamp(
+                        chunk.sizeBytes(), settings.memoryBytes() / MAX_CONCURRENT_CHUNKS, settings.memoryBytes());
                 budget.acquireBlocking(chargedBytes, scheduler);
                 runningCount.incrementAndGet();
                 CompletableFuture<Void> task = scheduler.forkAction("copy-chunk", () -> action.accept(chunk));
                 Futures.addListener(task, () -> {
-                    Futures.addCallback(task, _ -> progress.addFinished(chunk.sizeBytes()), cause -> failure.compareAndSet(null, cause));
+                    Futures.addCallback(
+                            task,
+                            _ -> progress.addFinished(chunk.sizeBytes()),
+                            cause -> failure.compareAndSet(null, cause));
                     budget.release(chargedBytes);
                     finishOne.run();
                 });
@@ -152,7 +157,8 @@ public final class ChunkCopier {
 
     private LoadedChunk loadChunk(ChunkKey key, ObjectStore source) {
         ObjectContent firstPart = readPart(key, source, 0);
-        var parts = new ByteBuf[Math.toIntExact(Math.max(1, Math.ceilDiv(firstPart.objectSize(), settings.partBytes())))];
+        var parts =
+                new ByteBuf[Math.toIntExact(Math.max(1, Math.ceilDiv(firstPart.objectSize(), settings.partBytes())))];
         parts[0] = firstPart.bytes();
         try {
             Parallel.forEach(
@@ -169,7 +175,8 @@ public final class ChunkCopier {
     }
 
     private ObjectContent readPart(ChunkKey key, ObjectStore source, int index) {
-        ObjectContent part = source.read(key.format(), ByteRange.of((long) index * settings.partBytes(), settings.partBytes()))
+        ObjectContent part = source.read(
+                        key.format(), ByteRange.of((long) index * settings.partBytes(), settings.partBytes()))
                 .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "the version references it"));
         limitRate(part.bytes().readableBytes());
         return part;

@@ -32,7 +32,8 @@ record LoadedChunk(ChunkKey key, ByteBuf bytes) implements ObjectStore, AutoClos
             case LogKey _ -> throw new CorruptObjectException(key, "a checkpoint could not verify appends in it");
             default -> {
                 var reader = new ChunkReader(new ContainerStore(this, clusterId, key.containerId()), scheduler);
-                new ChunkVerifier(this, clusterId, scheduler).verifyChunk(key, reader.readFooter(key), /* includePayload= */ true);
+                new ChunkVerifier(this, clusterId, scheduler)
+                        .verifyChunk(key, reader.readFooter(key), /* includePayload= */ true);
             }
         }
     }
@@ -42,7 +43,8 @@ record LoadedChunk(ChunkKey key, ByteBuf bytes) implements ObjectStore, AutoClos
         int sizeBytes = bytes.readableBytes();
         int startOffset = (int) range.getStartOffset(sizeBytes);
         int length = (int) range.getEndOffset(sizeBytes) - startOffset;
-        return Optional.of(new ObjectContent(bytes.retainedSlice(bytes.readerIndex() + startOffset, length), sizeBytes, 0));
+        return Optional.of(
+                new ObjectContent(bytes.retainedSlice(bytes.readerIndex() + startOffset, length), sizeBytes, 0));
     }
 
     @Override

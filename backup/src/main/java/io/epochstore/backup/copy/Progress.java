@@ -11,7 +11,12 @@ public final class Progress {
     private final AtomicLong transferredBytes = new AtomicLong();
 
     /** {@code transferredBytes} omits the chunks that the target already had. The planned totals grow until all tables are read. */
-    public record Totals(long plannedChunkCount, long plannedBytes, long finishedChunkCount, long finishedBytes, long transferredBytes) {}
+    public record Totals(
+            long plannedChunkCount,
+            long plannedBytes,
+            long finishedChunkCount,
+            long finishedBytes,
+            long transferredBytes) {}
 
     public void addPlanned(long sizeBytes) {
         plannedChunkCount.incrementAndGet();
@@ -28,6 +33,11 @@ public final class Progress {
     }
 
     public Totals getTotals() {
-        return new Totals(plannedChunkCount.get(), plannedBytes.get(), finishedChunkCount.get(), finishedBytes.get(), transferredBytes.get());
+        return new Totals(
+                plannedChunkCount.get(),
+                plannedBytes.get(),
+                finishedChunkCount.get(),
+                finishedBytes.get(),
+                transferredBytes.get());
     }
 }

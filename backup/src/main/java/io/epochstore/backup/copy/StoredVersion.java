@@ -81,12 +81,15 @@ public final class StoredVersion {
 
     /** Returns the table chunks that {@code other} lacks. */
     public List<ChunkReference> listTablesNotIn(StoredVersion other) {
-        return listTables().stream().filter(table -> !other.isReferenced(table.key())).toList();
+        return listTables().stream()
+                .filter(table -> !other.isReferenced(table.key()))
+                .toList();
     }
 
     /** Scans the table chunks, and then those that their rows reference. */
     public Stream<ChunkReference> scanChunks() {
-        return Streams.stream(Iterators.concat(listTables().iterator(), scanDataChunks().iterator()));
+        return Streams.stream(
+                Iterators.concat(listTables().iterator(), scanDataChunks().iterator()));
     }
 
     /** Scans the chunks that the rows reference. A log chunk occurs once for each of its extents. */
@@ -94,7 +97,10 @@ public final class StoredVersion {
         var scannedRows = new MetadataView(manifest.containerId(), tables.withReadAhead(READ_AHEAD_BLOCKS));
         return Streams.stream(Iterators.concat(
                 scannedRows.scanPacks().map(ChunkReference::of).iterator(),
-                scannedRows.scanAllExtents().flatMap(extent -> ChunkReference.of(extent).stream()).iterator()));
+                scannedRows
+                        .scanAllExtents()
+                        .flatMap(extent -> ChunkReference.of(extent).stream())
+                        .iterator()));
     }
 
     /**
@@ -135,7 +141,8 @@ public final class StoredVersion {
                         key,
                         store.objects()
                                 .readBytes(key.format(), ByteRange.all())
-                                .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "a manifest references it"))))
+                                .orElseThrow(() ->
+                                        CorruptObjectException.forMissingObject(key, "a manifest references it"))))
                 .stream()
                 .map(Row::getKey)
                 .filter(rowKey -> Table.ofKey(rowKey) == Table.PACKS || Table.ofKey(rowKey) == Table.EXTENTS)

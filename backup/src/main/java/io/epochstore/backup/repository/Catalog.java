@@ -1,5 +1,7 @@
 package io.epochstore.backup.repository;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.TaggedFields;
@@ -8,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /**
  * One version of a repository's state. Each change creates the next {@code number}, so all changes are serializable.
@@ -36,7 +37,9 @@ public record Catalog(int number, List<Backup> backups, List<Backup> dropped, Li
 
     /** Returns whether every attempt that has uploaded an object pinned its versions no later than the latest backup did. */
     public boolean areAttemptsSuperseded() {
-        return !backups.isEmpty() && attemptNumbers.stream().allMatch(attempt -> attempt <= backups.getLast().baseNumber());
+        return !backups.isEmpty()
+                && attemptNumbers.stream()
+                        .allMatch(attempt -> attempt <= backups.getLast().baseNumber());
     }
 
     /** Returns the successor that registers an attempt under its own number. */
@@ -60,7 +63,8 @@ public record Catalog(int number, List<Backup> backups, List<Backup> dropped, Li
 
     /** Returns the successor that drops {@code obsolete}, which must not contain the latest backup. */
     public Catalog dropBackups(List<Backup> obsolete) {
-        checkArgument(findLatest().filter(obsolete::contains).isEmpty(), "obsolete %s contains the latest backup", obsolete);
+        checkArgument(
+                findLatest().filter(obsolete::contains).isEmpty(), "obsolete %s contains the latest backup", obsolete);
         return new Catalog(
                 number + 1,
                 omitElements(backups, obsolete),
@@ -75,7 +79,9 @@ public record Catalog(int number, List<Backup> backups, List<Backup> dropped, Li
 
     private static <T> List<T> omitElements(List<T> elements, List<T> omitted) {
         Set<T> omittedSet = new HashSet<>(omitted);
-        return elements.stream().filter(element -> !omittedSet.contains(element)).toList();
+        return elements.stream()
+                .filter(element -> !omittedSet.contains(element))
+                .toList();
     }
 
     void writeTo(BinaryWriter writer) {

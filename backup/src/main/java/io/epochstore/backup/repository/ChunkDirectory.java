@@ -1,5 +1,7 @@
 package io.epochstore.backup.repository;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
@@ -16,7 +18,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The chunks below one prefix of a repository, under their original keys. Each bucket index has a directory of its own, which
@@ -55,12 +56,17 @@ public final class ChunkDirectory implements ObjectStore {
 
     @Override
     public DeleteResult delete(List<String> keys) {
-        Map<String, String> keysByPath = keys.stream().distinct().collect(Collectors.toMap(this::formatPath, key -> key));
-        DeleteResult result = bucket.delete(keys.stream().distinct().map(this::formatPath).toList());
+        Map<String, String> keysByPath =
+                keys.stream().distinct().collect(Collectors.toMap(this::formatPath, key -> key));
+        DeleteResult result =
+                bucket.delete(keys.stream().distinct().map(this::formatPath).toList());
         return new DeleteResult(
-                result.deletedKeys().stream().map(path -> requireNonNull(keysByPath.get(path))).toList(),
+                result.deletedKeys().stream()
+                        .map(path -> requireNonNull(keysByPath.get(path)))
+                        .toList(),
                 result.failures().stream()
-                        .map(failure -> new DeleteResult.Failure(requireNonNull(keysByPath.get(failure.key())), failure.kind(), failure.message()))
+                        .map(failure -> new DeleteResult.Failure(
+                                requireNonNull(keysByPath.get(failure.key())), failure.kind(), failure.message()))
                         .toList());
     }
 

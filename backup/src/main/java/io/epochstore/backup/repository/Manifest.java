@@ -15,7 +15,8 @@ import java.util.List;
  * @param historyEpoch the first epoch of the container's history, which identifies it
  * @param damagedKeys the referenced chunks of which the source had no intact copy
  */
-public record Manifest(int containerId, int generation, long historyEpoch, PinnedVersion version, List<ChunkKey> damagedKeys) {
+public record Manifest(
+        int containerId, int generation, long historyEpoch, PinnedVersion version, List<ChunkKey> damagedKeys) {
     public Manifest {
         damagedKeys = List.copyOf(damagedKeys);
     }

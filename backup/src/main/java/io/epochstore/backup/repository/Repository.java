@@ -1,5 +1,7 @@
 package io.epochstore.backup.repository;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Lists;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
@@ -19,20 +21,23 @@ import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.format.table.TableView;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ForwardingObjectStore;
+import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /** The backups of one cluster, in one bucket or prefix. Thread-safe; methods that make a request block. */
 public final class Repository {
@@ -41,7 +46,8 @@ public final class Repository {
     private static final String MANIFEST_PREFIX = "manifests/";
     private static final String CHUNK_PREFIX = "chunks/";
     private static final Pattern MANIFEST_PATTERN = Pattern.compile(MANIFEST_PREFIX + "A([0-9]{1,9})/c[0-9]+");
-    private static final Pattern CHUNK_PATTERN = Pattern.compile(CHUNK_PREFIX + "G([0-9]{1,9})/(?:damaged/)?b[0-9]+/(.+)");
+    private static final Pattern CHUNK_PATTERN =
+            Pattern.compile(CHUNK_PREFIX + "G([0-9]{1,9})/(?:damaged/)?b[0-9]+/(.+)");
     private static final long BLOCK_CACHE_BYTES = 64 << 20;
 
     private final ObjectStore bucket;
@@ -56,7 +62,10 @@ public final class Repository {
     /** The cluster whose backups a repository holds. A restored cluster has the identity of its original. */
     public record Identity(UUID clusterId, int containerCount, int formatBucketCount) {
         public static Identity of(ClusterRecord cluster) {
-            return new Identity(cluster.clusterId(), cluster.containerCount(), cluster.bucketNames().size());
+            return new Identity(
+                    cluster.clusterId(),
+                    cluster.containerCount(),
+                    cluster.bucketNames().size());
         }
     }
 
@@ -77,7 +86,8 @@ public final class Repository {
     /** Opens the repository in {@code bucket}, which retries its requests, or returns empty if there is none. */
     public static Optional<Repository> open(ObjectStore bucket, Environment environment) {
         return Rereader.withBackoff(environment)
-                .rereadOnFailure(() -> bucket.readBytes(IDENTITY_KEY, ByteRange.all()).map(Repository::decodeIdentity))
+                .rereadOnFailure(
+                        () -> bucket.readBytes(IDENTITY_KEY, ByteRange.all()).map(Repository::decodeIdentity))
                 .map(identity -> new Repository(bucket, identity, environment));
     }
 
@@ -86,10 +96,13 @@ public final class Repository {
      *
      * @param verifyBucket runs before the creation, and throws to refuse the bucket
      */
-    public static Repository openOrCreate(ObjectStore bucket, ClusterRecord cluster, Environment environment, Runnable verifyBucket) {
+    public static Repository openOrCreate(
+            ObjectStore bucket, ClusterRecord cluster, Environment environment, Runnable verifyBucket) {
         Identity expected = Identity.of(cluster);
         Repository repository = open(bucket, environment).orElseGet(() -> {
-            Optional<String> foreignKey = KeyListing.streamKeys(bucket, "").filter(key -> !ProbeObjects.isProbeKey(key)).findFirst();
+            Optional<String> foreignKey = KeyListing.streamKeys(bucket, "")
+                    .filter(key -> !ProbeObjects.isProbeKey(key))
+                    .findFirst();
             // Another process may have created the repository since the first read.
             checkArgument(
                     foreignKey.isEmpty() || bucket.exists(IDENTITY_KEY),
@@ -97,11 +110,13 @@ public final class Repository {
                     bucket.getName(),
                     foreignKey.orElse(""));
             verifyBucket.run();
-            var body = new BinaryWriter().writeVarInt(expected.containerCount()).writeVarInt(expected.formatBucketCount());
+            var body =
+                    new BinaryWriter().writeVarInt(expected.containerCount()).writeVarInt(expected.formatBucketCount());
             createRecord(bucket, ObjectKind.BACKUP_REPOSITORY, expected.clusterId(), IDENTITY_KEY, body);
             return Rereader.withBackoff(environment)
                     .rereadOnFailure(() -> open(bucket, environment)
-                            .orElseThrow(() -> CorruptObjectException.forMissingObject(IDENTITY_KEY, "it was just created")));
+                            .orElseThrow(() ->
+                                    CorruptObjectException.forMissingObject(IDENTITY_KEY, "it was just created")));
         });
         repository.verifyCluster(cluster);
         return repository;
@@ -164,7 +179,8 @@ public final class Repository {
     private StoredCatalog readCatalog(int number) {
         String key = catalogs.formatKey(number);
         return rereader.rereadOnFailure(() -> {
-            BinaryReader body = catalogs.readBody(key).orElseThrow(() -> CorruptObjectException.forMissingObject(key, "catalogs are permanent"));
+            BinaryReader body = catalogs.readBody(key)
+                    .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "catalogs are permanent"));
             return new StoredCatalog(body.readLong(), Catalog.readFrom(body, number));
         });
     }
@@ -172,15 +188,22 @@ public final class Repository {
     public void createManifest(int attemptNumber, Manifest manifest) {
         var body = new BinaryWriter();
         manifest.writeTo(body);
-        createRecord(bucket, ObjectKind.BACKUP_MANIFEST, identity.clusterId(), formatManifestKey(attemptNumber, manifest.containerId()), body);
+        createRecord(
+                bucket,
+                ObjectKind.BACKUP_MANIFEST,
+                identity.clusterId(),
+                formatManifestKey(attemptNumber, manifest.containerId()),
+                body);
     }
 
     public Manifest readManifest(Backup backup, int containerId) {
         String key = formatManifestKey(backup.attemptNumber(), containerId);
         return rereader.rereadOnFailure(() -> {
             byte[] bytes = bucket.readBytes(key, ByteRange.all())
-                    .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "backup " + backup.backupId() + " needs it, unless it was just pruned"));
-            return Manifest.readFrom(Envelope.decode(ObjectKind.BACKUP_MANIFEST, identity.clusterId(), key, bytes), containerId);
+                    .orElseThrow(() -> CorruptObjectException.forMissingObject(
+                            key, "backup " + backup.backupId() + " needs it, unless it was just pruned"));
+            return Manifest.readFrom(
+                    Envelope.decode(ObjectKind.BACKUP_MANIFEST, identity.clusterId(), key, bytes), containerId);
         });
     }
 
@@ -200,7 +223,8 @@ public final class Repository {
 
     /** Returns the store in which the chunks of {@code manifest} have their original keys. */
     public ContainerStore openContainer(Manifest manifest) {
-        return new ContainerStore(openChunks(manifest.generation()), identity.clusterId(), manifest.containerId(), rereader);
+        return new ContainerStore(
+                openChunks(manifest.generation()), identity.clusterId(), manifest.containerId(), rereader);
     }
 
     /** Returns the tables of {@code manifest}. Makes no request. */
@@ -211,7 +235,8 @@ public final class Repository {
             @Override
             public Optional<ObjectContent> read(String key, ByteRange range) {
                 return Optional.of(rereader.rereadOnFailure(() -> delegate.read(key, range)
-                        .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "a manifest in the repository lists it"))));
+                        .orElseThrow(() -> CorruptObjectException.forMissingObject(
+                                key, "a manifest in the repository lists it"))));
             }
         };
         BlockCache cache = blockCaches.computeIfAbsent(manifest.generation(), _ -> new BlockCache(BLOCK_CACHE_BYTES));
@@ -229,14 +254,16 @@ public final class Repository {
     }
 
     public Stream<StoredManifest> listManifests() {
-        return matchKeys(MANIFEST_PREFIX, MANIFEST_PATTERN).map(path -> new StoredManifest(path.group(), Integer.parseInt(path.group(1))));
+        return matchKeys(MANIFEST_PREFIX, MANIFEST_PATTERN)
+                .map(path -> new StoredManifest(path.group(), Integer.parseInt(path.group(1))));
     }
 
     /** Deletes the objects at {@code paths}, or throws {@link ObjectStoreException} if one may remain. */
     public void deleteObjects(List<String> paths) {
         for (List<String> batch : Lists.partition(paths, ObjectStore.MAX_DELETE_KEYS)) {
             bucket.delete(batch).failures().stream().findFirst().ifPresent(failure -> {
-                throw new ObjectStoreException(failure.kind(), "cannot delete " + failure.key() + ": " + failure.message());
+                throw new ObjectStoreException(
+                        failure.kind(), "cannot delete " + failure.key() + ": " + failure.message());
             });
         }
     }
@@ -249,7 +276,8 @@ public final class Repository {
         return new ChunkDirectory(bucket, prefix, BucketLayout.of(identity.formatBucketCount()));
     }
 
-    private static void createRecord(ObjectStore bucket, ObjectKind kind, UUID clusterId, String key, BinaryWriter body) {
+    private static void createRecord(
+            ObjectStore bucket, ObjectKind kind, UUID clusterId, String key, BinaryWriter body) {
         bucket.create(key, Unpooled.wrappedBuffer(Envelope.encode(kind, clusterId, key, body.toByteArray())));
     }
 

@@ -1,6 +1,9 @@
 package io.epochstore.cli.backup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.ImmutableMap;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstore.backup.BackupCreator;
 import io.epochstore.backup.BackupVerifier;
 import io.epochstore.backup.Pruner;
@@ -28,15 +31,12 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import static com.google.common.base.Preconditions.checkArgument;
-
-import picocli.CommandLine.ArgGroup;
-import com.google.common.util.concurrent.Uninterruptibles;
 
 /** The {@code backup} subcommands. */
 @Command(name = "backup", description = "Create, list, verify and prune backups of a running cluster.")
@@ -48,7 +48,14 @@ public final class BackupCommands {
     private CommandSpec spec;
 
     /** The fields of a {@link Backup} that users see. */
-    record Summary(long backupId, String startTime, double durationSeconds, long addedChunkCount, long addedBytes, long damagedChunkCount, int addedChunkBucketCount) {
+    record Summary(
+            long backupId,
+            String startTime,
+            double durationSeconds,
+            long addedChunkCount,
+            long addedBytes,
+            long damagedChunkCount,
+            int addedChunkBucketCount) {
         static Summary of(Backup backup) {
             return new Summary(
                     backup.backupId(),
@@ -61,14 +68,22 @@ public final class BackupCommands {
         }
 
         List<Object> toRow() {
-            return List.of(backupId, startTime, durationSeconds, addedChunkCount, TextTable.formatMegabytes(addedBytes), damagedChunkCount, addedChunkBucketCount);
+            return List.of(
+                    backupId,
+                    startTime,
+                    durationSeconds,
+                    addedChunkCount,
+                    TextTable.formatMegabytes(addedBytes),
+                    damagedChunkCount,
+                    addedChunkBucketCount);
         }
     }
 
     @Command(
             name = "create",
-            description = "Copy what has changed since the latest backup. It holds every append that was acknowledged before the command."
-                    + " Exits with 7 if the store has a damaged chunk.")
+            description =
+                    "Copy what has changed since the latest backup. It holds every append that was acknowledged before the command."
+                            + " Exits with 7 if the store has a damaged chunk.")
     void createBackup(
             @Mixin StoreOption storeOption,
             @Mixin RepositoryOption repositoryOption,
@@ -77,7 +92,8 @@ public final class BackupCommands {
                             paramLabel = "DURATION",
                             defaultValue = "15m",
                             converter = Quantities.DurationConverter.class,
-                            description = "How long the cluster keeps chunks for a backup that was killed or has lost contact.")
+                            description =
+                                    "How long the cluster keeps chunks for a backup that was killed or has lost contact.")
                     Duration pinTimeout,
             @Mixin CopyOptions copy,
             @Mixin ConnectionOptions connection,
@@ -93,9 +109,16 @@ public final class BackupCommands {
                     servedId,
                     store.cluster().clusterId());
             Repository repository = Repository.openOrCreate(
-                    bucket.getRetryingStore(), store.cluster(), store.environment(), () -> BucketSafetyOption.verifyNewStore(bucket));
+                    bucket.getRetryingStore(),
+                    store.cluster(),
+                    store.environment(),
+                    () -> BucketSafetyOption.verifyNewStore(bucket));
             var creator = new BackupCreator(
-                    repository, new ConnectedCluster(client.getAdmin().getPins(), store), copy.toSettings(), pinTimeout, copy.getProgress());
+                    repository,
+                    new ConnectedCluster(client.getAdmin().getPins(), store),
+                    copy.toSettings(),
+                    pinTimeout,
+                    copy.getProgress());
             Backup backup = runReleasingPinsOnExit(creator);
             printer.printResult(
                     Summary.of(backup),
@@ -126,10 +149,16 @@ public final class BackupCommands {
                 printSegments(repository, selection.selectBackup(repository), namePrefix, printer);
                 return;
             }
-            List<Backup> backups = selection.isGiven() ? List.of(selection.selectBackup(repository)) : repository.readCatalog().backups();
+            List<Backup> backups = selection.isGiven()
+                    ? List.of(selection.selectBackup(repository))
+                    : repository.readCatalog().backups();
             Repository.Identity identity = repository.getIdentity();
             printer.printResult(
-                    Map.of("cluster", identity, "backups", backups.stream().map(Summary::of).toList()),
+                    Map.of(
+                            "cluster",
+                            identity,
+                            "backups",
+                            backups.stream().map(Summary::of).toList()),
                     "Cluster %s: %s containers, %s format buckets\n\n%s"
                             .formatted(
                                     identity.clusterId(),
@@ -137,7 +166,9 @@ public final class BackupCommands {
                                     identity.formatBucketCount(),
                                     TextTable.formatTable(
                                             "ID STARTED SECONDS NEW_CHUNKS NEW_MB DAMAGED_CHUNKS ADDED_BUCKETS",
-                                            backups.stream().map(backup -> Summary.of(backup).toRow()))));
+                                            backups.stream()
+                                                    .map(backup ->
+                                                            Summary.of(backup).toRow()))));
         });
     }
 
@@ -145,7 +176,8 @@ public final class BackupCommands {
     void verifyBackup(
             @Mixin RepositoryOption repositoryOption,
             @Mixin BackupSelection selection,
-            @ArgGroup(exclusive = false, heading = "To copy damaged chunks again from the cluster:%n") @Nullable StoreOption storeOption,
+            @ArgGroup(exclusive = false, heading = "To copy damaged chunks again from the cluster:%n") @Nullable
+                    StoreOption storeOption,
             @Mixin CopyOptions copy,
             @Mixin ResultPrinter printer) {
         repositoryOption.useRepository(repository -> {
@@ -159,23 +191,29 @@ public final class BackupCommands {
                 printer.printResult(report, formatReport(report));
                 if (report.problemCount() > 0) {
                     throw new CommandFailedException(
-                            ExitCodes.DATA_CORRUPTED, "backup %s has %s problems".formatted(report.backupId(), report.problemCount()));
+                            ExitCodes.DATA_CORRUPTED,
+                            "backup %s has %s problems".formatted(report.backupId(), report.problemCount()));
                 }
             }
         });
     }
 
-    @Command(name = "prune", description = "Drop old backups, and delete the objects that no other backup needs. The latest is always kept.")
+    @Command(
+            name = "prune",
+            description =
+                    "Drop old backups, and delete the objects that no other backup needs. The latest is always kept.")
     void pruneBackups(
-            @Mixin RepositoryOption repositoryOption,
-            @Mixin PruneOptions options,
-            @Mixin ResultPrinter printer) {
+            @Mixin RepositoryOption repositoryOption, @Mixin PruneOptions options, @Mixin ResultPrinter printer) {
         options.validateOptions();
         repositoryOption.useRepository(repository -> {
             long nowMillis = repository.getEnvironment().clock().currentTimeMillis();
             UnaryOperator<List<Backup>> selectObsolete = backups -> options.selectObsolete(backups, nowMillis);
             if (options.isDryRun()) {
-                List<Long> backupIds = selectObsolete.apply(repository.readCatalog().backups()).stream().map(Backup::backupId).toList();
+                List<Long> backupIds = selectObsolete
+                        .apply(repository.readCatalog().backups())
+                        .stream()
+                        .map(Backup::backupId)
+                        .toList();
                 printer.printResult(Map.of("obsoleteBackupIds", backupIds), "Would drop the backups " + backupIds);
                 return;
             }
@@ -206,8 +244,8 @@ public final class BackupCommands {
 
     private static Backup runReleasingPinsOnExit(BackupCreator creator) {
         Runtime.getRuntime()
-                .addShutdownHook(new Thread(() ->
-                        Uninterruptibles.joinUninterruptibly(Thread.startVirtualThread(creator::releasePins), RELEASE_TIMEOUT)));
+                .addShutdownHook(new Thread(() -> Uninterruptibles.joinUninterruptibly(
+                        Thread.startVirtualThread(creator::releasePins), RELEASE_TIMEOUT)));
         return creator.createBackup();
     }
 
@@ -216,7 +254,13 @@ public final class BackupCommands {
             StoredVersion.read(repository, backup, containerId)
                     .scanSegments(namePrefix)
                     .forEach(segment -> printer.printResult(
-                            ImmutableMap.of("name", segment.name(), "startOffset", segment.startOffset(), "length", segment.length()),
+                            ImmutableMap.of(
+                                    "name",
+                                    segment.name(),
+                                    "startOffset",
+                                    segment.startOffset(),
+                                    "length",
+                                    segment.length()),
                             "%s\t%s\t%s".formatted(segment.name(), segment.startOffset(), segment.length())));
         }
     }
@@ -224,15 +268,16 @@ public final class BackupCommands {
     private static String formatReport(BackupVerifier.Report report) {
         return Stream.concat(
                         report.problems().stream(),
-                        Stream.of("Backup %s: %s segments with %s MB, in %s chunks (%s MB); %s chunks copied again; %s problems"
-                                .formatted(
-                                        report.backupId(),
-                                        report.segmentCount(),
-                                        TextTable.formatMegabytes(report.retainedBytes()),
-                                        report.chunkCount(),
-                                        TextTable.formatMegabytes(report.verifiedBytes()),
-                                        report.recopiedChunkCount(),
-                                        report.problemCount())))
+                        Stream.of(
+                                "Backup %s: %s segments with %s MB, in %s chunks (%s MB); %s chunks copied again; %s problems"
+                                        .formatted(
+                                                report.backupId(),
+                                                report.segmentCount(),
+                                                TextTable.formatMegabytes(report.retainedBytes()),
+                                                report.chunkCount(),
+                                                TextTable.formatMegabytes(report.verifiedBytes()),
+                                                report.recopiedChunkCount(),
+                                                report.problemCount())))
                 .collect(Collectors.joining("\n"));
     }
 }

@@ -10,7 +10,10 @@ import picocli.CommandLine.Option;
 
 /** The option that selects one backup. */
 final class BackupSelection {
-    @Option(names = "--backup", paramLabel = "ID", description = "An id from 'backup list'; by default, the latest backup.")
+    @Option(
+            names = "--backup",
+            paramLabel = "ID",
+            description = "An id from 'backup list'; by default, the latest backup.")
     private @Nullable Long backupId;
 
     boolean isGiven() {
@@ -29,6 +32,7 @@ final class BackupSelection {
                 .findFirst()
                 .orElseThrow(() -> new CommandFailedException(
                         ExitCodes.NOT_FOUND,
-                        "the repository has no " + selectedId.map(id -> "backup " + id).orElse("complete backup")));
+                        "the repository has no "
+                                + selectedId.map(id -> "backup " + id).orElse("complete backup")));
     }
 }

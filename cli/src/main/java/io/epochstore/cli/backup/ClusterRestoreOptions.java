@@ -27,13 +27,25 @@ final class ClusterRestoreOptions {
             description = "The new cluster's comma-separated format buckets: as many as the original has, and empty.")
     private String formatUris;
 
-    @Option(names = "--added-store", paramLabel = "URI", description = "An empty bucket for each added chunk bucket of the original, comma-separated.")
+    @Option(
+            names = "--added-store",
+            paramLabel = "URI",
+            description = "An empty bucket for each added chunk bucket of the original, comma-separated.")
     private @Nullable String addedUris;
 
-    @Option(names = "--log-store", paramLabel = "URI", description = "One or three comma-separated empty buckets for the log. By default it is in those of --store.")
+    @Option(
+            names = "--log-store",
+            paramLabel = "URI",
+            description =
+                    "One or three comma-separated empty buckets for the log. By default it is in those of --store.")
     private @Nullable String logUris;
 
-    void restoreCluster(Repository repository, BackupSelection selection, BucketSafetyOption safety, CopyOptions copy, ResultPrinter printer) {
+    void restoreCluster(
+            Repository repository,
+            BackupSelection selection,
+            BucketSafetyOption safety,
+            CopyOptions copy,
+            ResultPrinter printer) {
         Environment environment = repository.getEnvironment();
         List<StoreUri> addedBuckets = parseUris(addedUris);
         List<StoreUri> logBuckets = parseUris(logUris);
@@ -44,7 +56,11 @@ final class ClusterRestoreOptions {
                     addedBuckets.stream().map(StoreUri::toString).toList(),
                     logBuckets.stream().map(StoreUri::toString).toList(),
                     stores::openBucket,
-                    editor -> safety.verifyNewBuckets(editor, Stream.concat(addedBuckets.stream(), logBuckets.stream()).toList(), environment));
+                    editor -> safety.verifyNewBuckets(
+                            editor,
+                            Stream.concat(addedBuckets.stream(), logBuckets.stream())
+                                    .toList(),
+                            environment));
             var restore = new ClusterRestore(repository, target, copy.toSettings(), copy.getProgress());
             Backup backup = selection.selectBackup(repository, restore.findBegunBackupId());
             BucketSafetyOption.verifyNewStore(stores);
@@ -54,18 +70,25 @@ final class ClusterRestoreOptions {
     }
 
     private static void printResult(ClusterRestore.Result result, ResultPrinter printer) {
-        List<HistoryReport.ForkedSegment> segments = result.containers().stream().flatMap(container -> container.segments().stream()).toList();
+        List<HistoryReport.ForkedSegment> segments = result.containers().stream()
+                .flatMap(container -> container.segments().stream())
+                .toList();
         if (printer.isJson()) {
             segments.forEach(segment -> printer.printResult(segment, ""));
         }
         Instant startTime = Instant.ofEpochMilli(result.backup().startTimeMillis());
         printer.printResult(
-                ImmutableMap.of("backupId", result.backup().backupId(), "startTime", startTime.toString(), "segmentCount", segments.size()),
+                ImmutableMap.of(
+                        "backupId",
+                        result.backup().backupId(),
+                        "startTime",
+                        startTime.toString(),
+                        "segmentCount",
+                        segments.size()),
                 """
                 Restored backup %s of %s, with %s segments. Every segment has a new id.
                 Start the nodes with this store and an empty ZooKeeper.
-                Retention is paused until 'epochstore cluster resume-retention'."""
-                        .formatted(result.backup().backupId(), startTime, segments.size()));
+                Retention is paused until 'epochstore cluster resume-retention'.""".formatted(result.backup().backupId(), startTime, segments.size()));
     }
 
     private static List<StoreUri> parseUris(@Nullable String uris) {

@@ -2,12 +2,11 @@ package io.epochstore.cli.backup;
 
 import io.epochstore.backup.SourceCluster;
 import io.epochstore.cli.store.ClusterStore;
+import io.epochstore.client.PinClient;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.tools.inspect.ToolObjectStore;
 import io.epochstore.objectstore.ObjectStore;
 import java.time.Duration;
-
-import io.epochstore.client.PinClient;
 
 /** A running cluster, whose nodes grant the pins and whose buckets are read directly. */
 record ConnectedCluster(PinClient pins, ClusterStore store) implements SourceCluster {

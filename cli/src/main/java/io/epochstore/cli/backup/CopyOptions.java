@@ -28,7 +28,8 @@ final class CopyOptions {
     /** The JVM's limit on direct memory is by default that of the heap. */
     CopySettings toSettings() {
         return new CopySettings(
-                Math.min(CopySettings.DEFAULT.memoryBytes(), Runtime.getRuntime().maxMemory() / 2),
+                Math.min(
+                        CopySettings.DEFAULT.memoryBytes(), Runtime.getRuntime().maxMemory() / 2),
                 CopySettings.DEFAULT.partBytes(),
                 Objects.requireNonNullElse(maxBytesPerSecond, 0L));
     }
@@ -47,7 +48,9 @@ final class CopyOptions {
                             totals.plannedChunkCount(),
                             totals.finishedBytes() / 1_000_000,
                             totals.plannedBytes() / 1_000_000,
-                            totals.transferredBytes() / 1000 / Math.max(1, stopwatch.elapsed().toMillis()));
+                            totals.transferredBytes()
+                                    / 1000
+                                    / Math.max(1, stopwatch.elapsed().toMillis()));
         });
     }
 }

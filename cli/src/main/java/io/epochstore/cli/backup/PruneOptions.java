@@ -1,5 +1,7 @@
 package io.epochstore.cli.backup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.cli.config.Quantities;
 import java.time.Duration;
@@ -7,7 +9,6 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /** Which backups a prune keeps. A backup stays if any given option keeps it. */
 final class PruneOptions {
@@ -22,10 +23,13 @@ final class PruneOptions {
             names = "--keep-within",
             paramLabel = "DURATION",
             converter = Quantities.DurationConverter.class,
-            description = "Keep the backups that started at most this long before the latest one, or before now if that is earlier.")
+            description =
+                    "Keep the backups that started at most this long before the latest one, or before now if that is earlier.")
     private @Nullable Duration keptAge;
 
-    @Option(names = "--sweep", description = "List the whole repository for leaked objects, even if no backup was interrupted.")
+    @Option(
+            names = "--sweep",
+            description = "List the whole repository for leaked objects, even if no backup was interrupted.")
     private boolean sweep;
 
     @Option(names = "--dry-run", description = "Only print the backups that would be dropped.")

@@ -1,5 +1,7 @@
 package io.epochstore.cli.backup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
@@ -11,7 +13,6 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.function.Consumer;
 import picocli.CommandLine.Option;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /** The option that locates a backup repository. */
 final class RepositoryOption {
@@ -34,7 +35,8 @@ final class RepositoryOption {
         Environment environment = SystemEnvironment.create();
         try (S3Stores bucket = openBucket(environment)) {
             action.accept(Repository.open(bucket.getRetryingStore(), environment)
-                    .orElseThrow(() -> new CommandFailedException(ExitCodes.NOT_FOUND, uri + " is not a backup repository")));
+                    .orElseThrow(() ->
+                            new CommandFailedException(ExitCodes.NOT_FOUND, uri + " is not a backup repository")));
         }
     }
 }

@@ -2,10 +2,9 @@ package io.epochstore.cli.backup;
 
 import io.epochstore.cli.config.BucketSafetyOption;
 import io.epochstore.cli.output.ResultPrinter;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-
-import picocli.CommandLine.ArgGroup;
 
 /** {@code epochstore restore}. */
 @Command(
@@ -32,6 +31,7 @@ public final class RestoreCommand implements Runnable {
 
     @Override
     public void run() {
-        repositoryOption.useRepository(repository -> cluster.restoreCluster(repository, selection, safety, copy, printer));
+        repositoryOption.useRepository(
+                repository -> cluster.restoreCluster(repository, selection, safety, copy, printer));
     }
 }

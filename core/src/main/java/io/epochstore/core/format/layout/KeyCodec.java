@@ -105,8 +105,18 @@ final class KeyCodec {
             case SEGMENT ->
                 new SegmentChunkKey(
                         containerId, epoch, reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
-            case CLUSTER, BACKUP_REPOSITORY, BACKUP_CATALOG, BACKUP_MANIFEST, RESTORE_INTENT, SEAL, RETENTION_PAUSE, ENSEMBLE, BUCKET_RECORD, BUCKET_IDENTITY, OWNER, HISTORY ->
-                throw reader.newCorruption("kind " + kind + " has no chunk key");
+            case CLUSTER,
+                    BACKUP_REPOSITORY,
+                    BACKUP_CATALOG,
+                    BACKUP_MANIFEST,
+                    RESTORE_INTENT,
+                    SEAL,
+                    RETENTION_PAUSE,
+                    ENSEMBLE,
+                    BUCKET_RECORD,
+                    BUCKET_IDENTITY,
+                    OWNER,
+                    HISTORY -> throw reader.newCorruption("kind " + kind + " has no chunk key");
         };
     }
 }

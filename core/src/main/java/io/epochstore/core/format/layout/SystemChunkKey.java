@@ -20,7 +20,11 @@ public sealed interface SystemChunkKey extends ChunkKey
             case TABLE -> new TableKey(containerId, epoch, offset);
             case FENCE -> new FenceKey(containerId, epoch, offset, HASHED);
             case PROGRESS -> new ProgressKey(containerId, epoch, offset);
-            case CLUSTER, BACKUP_REPOSITORY, BACKUP_CATALOG, BACKUP_MANIFEST, RESTORE_INTENT,
+            case CLUSTER,
+                    BACKUP_REPOSITORY,
+                    BACKUP_CATALOG,
+                    BACKUP_MANIFEST,
+                    RESTORE_INTENT,
                     EPOCH,
                     SEGMENT,
                     SEAL,
