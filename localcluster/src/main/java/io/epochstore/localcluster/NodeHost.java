@@ -11,15 +11,17 @@ public final class NodeHost implements AutoCloseable {
      * How the node is started.
      *
      * @param nodeOptions the options of {@code epochstore node} other than its id, port and ZooKeeper address
+     * @param usesEmulator whether the emulator's credentials replace those of the environment
      */
-    public record Spec(Path logDirectory, int port, String zooKeeperAddress, List<String> nodeOptions) {}
+    public record Spec(
+            Path logDirectory, int port, String zooKeeperAddress, List<String> nodeOptions, boolean usesEmulator) {}
 
     private final ProcessLauncher launcher;
     private final LocalNode node;
 
     /** Creates the node without starting it. */
     public NodeHost(String nodeId, Spec spec) {
-        launcher = new ProcessLauncher(spec.logDirectory(), false, Optional.empty());
+        launcher = new ProcessLauncher(spec.logDirectory(), spec.usesEmulator(), Optional.empty());
         node = new LocalNode(
                 nodeId,
                 spec.port(),

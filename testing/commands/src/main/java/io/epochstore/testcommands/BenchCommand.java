@@ -7,9 +7,6 @@ import io.epochstore.harness.workload.Workload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -25,9 +22,10 @@ import picocli.CommandLine.Spec;
         name = "bench",
         description = {
             "Runs a workload with its faults on a new local cluster, verifies every byte and prints a report.",
-            "Exits with 1 if a guarantee was violated. The subcommands run the same steps against an existing cluster."
+            "Exits with 1 if a guarantee was violated. 'bench fleet' does the same on several machines, and the other subcommands run single steps against an existing cluster."
         },
         subcommands = {
+            FleetCommand.class,
             PreloadCommand.class,
             HostCommand.class,
             LoadCommand.class,
@@ -72,19 +70,14 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--tls", description = "Uses TLS and authentication for the nodes, ZooKeeper and the emulator.")
     private boolean tls;
 
-    @Option(
-            names = "--node-setting",
-            paramLabel = "NAME=VALUE",
-            description = "Starts each node with --NAME=VALUE instead of that setting's default. Repeatable.")
-    private Map<String, String> nodeSettings = new LinkedHashMap<>();
+    @Mixin
+    private NodeSettingOptions nodeSettings;
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         Workload workload = workloadOptions.parseWorkload();
-        List<String> nodeOptions = nodeSettings.entrySet().stream()
-                .map(setting -> "--" + setting.getKey() + "=" + setting.getValue())
-                .toList();
-        BenchmarkOptions options = new BenchmarkOptions(nodeOptions, tls, Optional.ofNullable(seriesFile));
+        BenchmarkOptions options =
+                new BenchmarkOptions(nodeSettings.toNodeOptions(), tls, Optional.ofNullable(seriesFile));
         PrintWriter errors = command.commandLine().getErr();
         try (var directory = new RunDirectory(logDirectory, errors)) {
             LocalBenchmark benchmark =

@@ -68,7 +68,12 @@ final class HostCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        var spec = new NodeHost.Spec(output.toAbsolutePath().resolveSibling(""), port, zooKeeperAddress, nodeOptions);
+        var spec = new NodeHost.Spec(
+                output.toAbsolutePath().resolveSibling(""),
+                port,
+                zooKeeperAddress,
+                nodeOptions,
+                /* usesEmulator= */ false);
         var listener = new ProgressPrinter(command.commandLine().getErr());
         try (HostRun run = new HostRun(scheduleOptions.parseSchedule(), nodeIndex, spec, listener)) {
             String address = run.startNode();

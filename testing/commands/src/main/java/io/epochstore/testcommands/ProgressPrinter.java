@@ -57,6 +57,10 @@ final class ProgressPrinter implements BenchmarkListener {
                 takeover.epoch());
     }
 
+    void printMessage(String message) {
+        printLine("%s", message);
+    }
+
     @FormatMethod
     private synchronized void printLine(String format, Object... arguments) {
         output.printf(

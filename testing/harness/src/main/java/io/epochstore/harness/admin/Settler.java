@@ -53,10 +53,15 @@ public final class Settler {
     }
 
     /** Compacts, collects, and audits the epochs from {@code firstEpoch} on. */
-    public void settleCluster(long firstEpoch) throws InterruptedException, ExecutionException {
+    public void settleCluster(long firstEpoch, boolean hasLostLogBucket)
+            throws InterruptedException, ExecutionException {
         for (int pass = 0; pass < MAX_PASSES; pass++) {
             List<Long> epochs = monitor.getEpochs();
             runForEachContainer(containerId -> {
+                if (hasLostLogBucket) {
+                    settleWithoutLogBucket(containerId, firstEpoch);
+                    return;
+                }
                 compactAndCollectContainer(containerId);
                 awaitStep(containerId, "auditing", admin.auditContainer(containerId, firstEpoch));
                 awaitStep(containerId, "collecting", admin.collectContainer(containerId));
@@ -85,6 +90,23 @@ public final class Settler {
     private void compactAndCollectContainer(int containerId) throws InterruptedException, ExecutionException {
         awaitStep(containerId, "compacting", admin.compactContainer(containerId));
         awaitStep(containerId, "collecting", admin.collectContainer(containerId));
+    }
+
+    /** A requested collection would wait for the lost bucket. An audit also collects, but only in the buckets that answer. */
+    private void settleWithoutLogBucket(int containerId, long firstEpoch)
+            throws InterruptedException, ExecutionException {
+        awaitStep(containerId, "compacting", admin.compactContainer(containerId));
+        stepByContainer.put(containerId, "marking");
+        monitor.pollAllNodes();
+        checkState(
+                Tasks.waitUntil(
+                        timeout,
+                        () -> monitor.getContainerReports().stream()
+                                .anyMatch(report ->
+                                        report.getContainerId() == containerId && !report.getMarkingPending())),
+                "container %s still has extents to mark",
+                containerId);
+        awaitStep(containerId, "auditing", admin.auditContainer(containerId, firstEpoch));
     }
 
     private void runForEachContainer(Tasks.Action<Integer> action) throws InterruptedException, ExecutionException {

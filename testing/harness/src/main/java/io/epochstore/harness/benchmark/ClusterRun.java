@@ -44,6 +44,7 @@ final class ClusterRun implements AutoCloseable {
     private final EpochstoreClient client;
     private final ClusterMonitor monitor;
     private final Settler settler;
+    private volatile boolean isWarmupSettled;
     private volatile long windowStartMicros = Long.MAX_VALUE;
 
     /** Blocks until the cluster serves every container. {@code cluster} is empty if it runs on other machines. */
@@ -73,6 +74,7 @@ final class ClusterRun implements AutoCloseable {
     /** Finishes the work that the warmup deferred, so that the measurement does not include it. */
     void settleWarmup() throws InterruptedException, ExecutionException {
         settler.compactAndCollect();
+        isWarmupSettled = true;
     }
 
     /**
@@ -99,7 +101,7 @@ final class ClusterRun implements AutoCloseable {
 
         listener.onPhase(BenchmarkListener.Phase.SETTLE);
 
-        settler.settleCluster(BenchmarkStore.getFirstRunEpoch(workload));
+        settleCluster();
         ClusterResult.Cost cost = costMeter.measureCost();
         long settledMicros = RunClock.readMicros();
         List<Takeover> takeovers =
@@ -109,6 +111,7 @@ final class ClusterRun implements AutoCloseable {
         return new ClusterResult(
                 workload,
                 window,
+                isWarmupSettled,
                 settledMicros,
                 faults,
                 takeovers,
@@ -157,7 +160,14 @@ final class ClusterRun implements AutoCloseable {
         emulators.setProfiles(LatencyProfile.NONE, LatencyProfile.NONE);
         settler.removeRetentionLimits();
         client.getAdmin().setRetentionPaused(false).get();
-        settler.settleCluster(BenchmarkStore.getFirstRunEpoch(workload));
+        settleCluster();
+    }
+
+    private void settleCluster() throws InterruptedException, ExecutionException {
+        settler.settleCluster(
+                BenchmarkStore.getFirstRunEpoch(workload),
+                /* hasLostLogBucket= */ !workload.findFaults(FaultType.LOG_BUCKET_LOSS)
+                        .isEmpty());
     }
 
     private void onTakeover(Takeover takeover) {

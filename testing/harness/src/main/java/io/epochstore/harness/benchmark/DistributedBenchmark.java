@@ -11,7 +11,6 @@ import io.epochstore.harness.store.BenchmarkStore;
 import io.epochstore.harness.store.Emulators;
 import io.epochstore.harness.store.HistoryBytes;
 import io.epochstore.harness.trace.Interval;
-import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.trace.ShardTrace;
 import io.epochstore.harness.workload.Shard;
 import io.epochstore.harness.workload.Workload;
@@ -21,15 +20,10 @@ import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 
-/**
- * The steps of a run against an existing cluster, each for a process of its own. The processes never communicate: they
- * follow one wall-clock {@link Schedule}, and exchange their results as files.
- */
+/** The steps of a run against an existing cluster, each for a process of its own. The processes follow one {@link Timetable}. */
 public final class DistributedBenchmark {
-    /** The time that the generators get to finish their last appends before settling starts. */
-    private static final double DRAIN_SECONDS = 5;
-
     private final ClusterEndpoint endpoint;
     private final BenchmarkListener listener;
 
@@ -40,51 +34,64 @@ public final class DistributedBenchmark {
 
     /** Generates one shard of the load. The writers of hot segments connect through {@code writerProxies}, if any. */
     public ShardTrace generateLoad(
-            Schedule schedule, Shard shard, Optional<History> history, List<InetSocketAddress> writerProxies)
+            Timetable timetable, Shard shard, Optional<History> history, List<InetSocketAddress> writerProxies)
             throws InterruptedException, ExecutionException {
-        checkHistory(schedule.workload(), history);
+        checkHistory(timetable.workload(), history);
         try (LoadGenerator generator =
-                new LoadGenerator(schedule.workload(), shard, endpoint, HistoryBytes.of(history), writerProxies)) {
+                new LoadGenerator(timetable.workload(), shard, endpoint, HistoryBytes.of(history), writerProxies)) {
             listener.onPhase(Phase.PREPARE);
             generator.prepare();
             listener.onPhase(Phase.AWAIT_START);
-            Schedule.Intervals intervals = schedule.awaitIntervals();
-            try (var _ = new ProgressReporter(generator, intervals.window(), listener)) {
-                listener.onPhase(Phase.WARMUP);
-                generator.runWarmup(intervals.warmup().startMicros());
+            Interval warmup = timetable.awaitWarmup();
+            listener.onPhase(Phase.WARMUP);
+            generator.runWarmup(warmup.startMicros());
+            timetable.recordDrained(warmup);
+            Interval window = timetable.awaitWindow();
+            try (var _ = new ProgressReporter(generator, window, listener)) {
                 listener.onPhase(Phase.LOAD);
-                return generator.runMeasurement(intervals.window());
+                ShardTrace trace = generator.runMeasurement(window);
+                timetable.recordDrained(window);
+                return trace;
             }
         }
     }
 
     /** Injects moves and store faults, observes the cluster and settles it, while the generators run. */
-    public ClusterResult controlCluster(Schedule schedule, List<URI> emulatorEndpoints)
+    public ClusterResult controlCluster(Timetable timetable, List<URI> emulatorEndpoints)
             throws InterruptedException, ExecutionException {
         if (emulatorEndpoints.isEmpty()) {
-            schedule.workload().checkEmulatorUnneeded();
+            timetable.workload().checkEmulatorUnneeded();
         }
         try (Emulators emulators =
-                new Emulators(emulatorEndpoints, schedule.workload().logBuckets())) {
+                new Emulators(emulatorEndpoints, timetable.workload().logBuckets())) {
             // Generators can read history before this process has seen every container serve.
-            if (schedule.workload().historyChunksPerContainer() > 0) {
+            if (timetable.workload().historyChunksPerContainer() > 0) {
                 emulators.loadVirtualObjects();
             }
-            return observeCluster(schedule, emulators);
+            return observeCluster(timetable, emulators);
         }
     }
 
-    private ClusterResult observeCluster(Schedule schedule, Emulators emulators)
+    private ClusterResult observeCluster(Timetable timetable, Emulators emulators)
             throws InterruptedException, ExecutionException {
-        try (ClusterRun run = new ClusterRun(schedule.workload(), endpoint, emulators, Optional.empty(), listener)) {
+        try (ClusterRun run = new ClusterRun(timetable.workload(), endpoint, emulators, Optional.empty(), listener)) {
             listener.onPhase(Phase.AWAIT_START);
-            Schedule.Intervals intervals = schedule.awaitIntervals();
+            Interval warmup = timetable.awaitWarmup();
             listener.onPhase(Phase.WARMUP);
-            awaitDrain(intervals.warmup());
-            run.settleWarmup();
-            Schedule.checkNotAfter(intervals.window().startMicros(), "leave a longer gap to settle the warmup");
+            timetable.awaitDrained(warmup);
+            var settling = new FutureTask<>(() -> {
+                run.settleWarmup();
+                return true;
+            });
+            Thread.startVirtualThread(settling);
+            Interval window;
+            try {
+                window = timetable.chooseWindow(settling);
+            } finally {
+                settling.cancel(true);
+            }
             listener.onPhase(Phase.LOAD);
-            return run.runMeasurement(intervals.window(), () -> awaitDrain(intervals.window()));
+            return run.runMeasurement(window, () -> timetable.awaitDrained(window));
         }
     }
 
@@ -100,10 +107,6 @@ public final class DistributedBenchmark {
             check.readBack(endpoint, history);
             return check.computeResult();
         }
-    }
-
-    private static void awaitDrain(Interval load) throws InterruptedException {
-        RunClock.sleepUntil(load.extendBy(DRAIN_SECONDS).endMicros());
     }
 
     private static void checkHistory(Workload workload, Optional<History> history) {

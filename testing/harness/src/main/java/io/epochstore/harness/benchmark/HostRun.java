@@ -20,7 +20,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * One host's part of a distributed run: it runs a node, injects that node's faults and samples its resource usage. It
- * listens on no socket, and follows only the {@link Schedule}. Thread-safe.
+ * listens on no socket, and follows only the {@link Timetable}. Thread-safe.
  */
 public final class HostRun implements AutoCloseable {
     private static final long SAMPLE_INTERVAL_MICROS = 1_000_000;
@@ -29,7 +29,7 @@ public final class HostRun implements AutoCloseable {
     private static final double MAX_SETTLE_SECONDS = 6 * 3600;
 
     private final int nodeIndex;
-    private final Schedule schedule;
+    private final Timetable timetable;
     private final BenchmarkListener listener;
     private final List<HostFault> faults;
     private final NodeHost host;
@@ -38,8 +38,8 @@ public final class HostRun implements AutoCloseable {
     private final Queue<UsageSample> samples = new ConcurrentLinkedQueue<>();
     private volatile Optional<Interval> knownWindow = Optional.empty();
 
-    public HostRun(Schedule schedule, int nodeIndex, NodeHost.Spec spec, BenchmarkListener listener) {
-        int nodeCount = schedule.workload().nodes();
+    public HostRun(Timetable timetable, int nodeIndex, NodeHost.Spec spec, BenchmarkListener listener) {
+        int nodeCount = timetable.workload().nodes();
         checkArgument(
                 nodeIndex >= 0 && nodeIndex < nodeCount,
                 "the index must be from 0 to %s, but is %s",
@@ -47,8 +47,8 @@ public final class HostRun implements AutoCloseable {
                 nodeIndex);
         this.nodeIndex = nodeIndex;
         this.listener = listener;
-        this.schedule = schedule;
-        faults = HostFault.computeSchedule(schedule.workload()).stream()
+        this.timetable = timetable;
+        faults = HostFault.computeSchedule(timetable.workload()).stream()
                 .filter(fault -> fault.nodeIndex() == nodeIndex)
                 .toList();
         host = new NodeHost(HostFault.formatNodeId(nodeIndex), spec);
@@ -78,7 +78,8 @@ public final class HostRun implements AutoCloseable {
 
     private void followSchedule() throws InterruptedException {
         listener.onPhase(BenchmarkListener.Phase.AWAIT_START);
-        Interval window = schedule.awaitIntervals().window();
+        var _ = timetable.awaitWarmup();
+        Interval window = timetable.awaitWindow();
         knownWindow = Optional.of(window);
         tasks.startTask("usage sampling", () -> sampleUsage(window));
         for (HostFault fault : faults) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What was observed of the cluster as a whole, as opposed to by its clients.
  *
  * @param window the measured load
+ * @param warmupSettled whether the warmup's deferred work had ended before the window
  * @param settledMicros the end of settling, by which retention had stopped
  * @param takeovers those that completed from the start of the window on, in order
  * @param finalEpochs the epoch of each container after settling
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterResult(
         Workload workload,
         Interval window,
+        boolean warmupSettled,
         long settledMicros,
         List<FaultEvent> faults,
         List<Takeover> takeovers,

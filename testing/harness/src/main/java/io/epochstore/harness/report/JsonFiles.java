@@ -23,6 +23,10 @@ public final class JsonFiles {
         return JSON.writeValueAsString(value);
     }
 
+    public static <T> T parseValue(String text, Class<T> type) throws IOException {
+        return JSON.readValue(text, type);
+    }
+
     public static void writeValue(Path file, Object value) throws IOException {
         Files.writeString(file, formatValue(value) + "\n");
     }

@@ -20,10 +20,15 @@ public record Report(
         List<String> violationExamples,
         List<String> invalidReasons) {
     /** Returns a copy with one more field. */
-    public Report withField(String name, String value) {
+    public Report withField(String name, Object value) {
         Map<String, @Nullable Object> extendedFields = new LinkedHashMap<>(fields);
         extendedFields.put(name, value);
         return new Report(extendedFields, violationCount, violationExamples, invalidReasons);
+    }
+
+    /** Returns a copy that names the options with which the nodes differed from their defaults, if there are any. */
+    public Report withNodeOptions(List<String> options) {
+        return options.isEmpty() ? this : withField("nodeOptions", String.join(" ", options));
     }
 
     /** Returns the numeric field {@code name}, or empty if it was not measured. */

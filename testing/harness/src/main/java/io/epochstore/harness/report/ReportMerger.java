@@ -108,6 +108,9 @@ public final class ReportMerger {
         if (findSendLagMicros() > MAX_SEND_LAG_MICROS) {
             reasons.add("the generator sent 1% of its appends at least " + findSendLagMicros() / 1000 + " ms late");
         }
+        if (!cluster.warmupSettled()) {
+            reasons.add("the warmup had not settled when the load began");
+        }
         EmulatorLoad emulatorLoad = cluster.emulatorLoad();
         if (emulatorLoad != null && emulatorLoad.saturated()) {
             reasons.add("the emulator could not follow its latency profile, or ran out of space");

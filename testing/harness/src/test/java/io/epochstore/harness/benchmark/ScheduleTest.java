@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,15 +19,15 @@ class ScheduleTest {
     @Test
     void waitsUntilTheFileHoldsTheStartTime(@TempDir Path directory) throws Exception {
         Path file = Files.createFile(directory.resolve("start"));
-        var intervals = new FutureTask<>(createSchedule(new StartTime.FromFile(file))::awaitIntervals);
-        Thread waiter = Thread.ofPlatform().daemon().start(intervals);
+        var window = new FutureTask<>(createSchedule(new StartTime.FromFile(file))::awaitWindow);
+        Thread waiter = Thread.ofPlatform().daemon().start(window);
         assertThat(Tasks.waitUntil(Duration.ofMinutes(1), () -> waiter.getState() == Thread.State.TIMED_WAITING))
                 .isTrue();
 
         Instant startTime = Instant.parse("2100-01-31T12:00:00Z");
         Files.writeString(file, startTime + "\r\n");
 
-        assertThat(intervals.get().window())
+        assertThat(window.get())
                 .isEqualTo(Interval.ofSeconds(startTime.plusSeconds(630).toEpochMilli() * 1000, 10));
     }
 
@@ -35,20 +36,26 @@ class ScheduleTest {
         Path file = Files.writeString(directory.resolve("start"), "noon");
 
         assertThatIllegalArgumentException()
-                .isThrownBy(createSchedule(new StartTime.FromFile(file))::awaitIntervals)
+                .isThrownBy(createSchedule(new StartTime.FromFile(file))::awaitWarmup)
                 .withMessageContaining(file.toString());
     }
 
     @Test
     void processCanJoinOnlyUntilTheWarmupEnds() throws Exception {
         assertThat(createSchedule(new StartTime.Fixed(Instant.now().minusSeconds(1)))
-                        .awaitIntervals()
-                        .warmup()
+                        .awaitWarmup()
                         .toSeconds())
                 .isEqualTo(600);
         assertThatIllegalArgumentException()
-                .isThrownBy(createSchedule(new StartTime.Fixed(Instant.now().minusSeconds(610)))::awaitIntervals)
+                .isThrownBy(createSchedule(new StartTime.Fixed(Instant.now().minusSeconds(610)))::awaitWarmup)
                 .withMessageContaining("behind the schedule");
+    }
+
+    @Test
+    void windowStartsOnTimeIfTheWarmupSettlesLate() throws Exception {
+        Schedule schedule = createSchedule(new StartTime.Fixed(Instant.now().minusSeconds(630)));
+
+        assertThat(schedule.chooseWindow(new CompletableFuture<>())).isEqualTo(schedule.awaitWindow());
     }
 
     private static Schedule createSchedule(StartTime startTime) {

@@ -41,6 +41,7 @@ class ReportMergerTest {
     private final ClusterResult cluster = new ClusterResult(
             Workloads.createWorkload("'faults': [{'type': 'kill'}]"),
             WINDOW,
+            /* warmupSettled= */ true,
             toMicros(110),
             faults,
             takeovers,
