@@ -1,0 +1,309 @@
+package io.epochstore.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterables;
+import io.epochstore.backup.copy.Progress;
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.Pin;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import io.epochstore.simulator.StoreRequest.Operation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class BackupTest {
+    private static final int SEED_COUNT = 3;
+    private static final int CONTAINER_ID = 0;
+    private static final Duration PIN_TIMEOUT = Duration.ofMinutes(1);
+
+    private record Fixture(TestSite site, TestCluster cluster, RecordedSegment segment) {
+        void appendChunks(int chunkCount) {
+            for (int index = 0; index < chunkCount; index++) {
+                segment.appendBytes(30_000);
+                cluster.callOwner(CONTAINER_ID, Container::compactNow);
+            }
+            cluster.callOwner(CONTAINER_ID, Container::collectNow);
+        }
+
+        /** Returns the live list of the requests of processes with {@code role} from now on. */
+        List<StoreRequest> recordRequests(String role) {
+            List<StoreRequest> requests = new ArrayList<>();
+            site.store.addObserver(request -> {
+                if (request.clientName().startsWith(role)) {
+                    requests.add(request);
+                }
+            });
+            return requests;
+        }
+
+        /** Runs a backup, and kills it after it has stored {@code chunkCount} segment chunks. */
+        void interruptBackup(int chunkCount) {
+            var remainingCount = new AtomicInteger(chunkCount);
+            site.store.addObserver(request -> {
+                if (isSegmentChunkCopy(request) && remainingCount.decrementAndGet() == 0) {
+                    site.findProcess(request.clientName()).orElseThrow().kill();
+                }
+            });
+            assertThat(site.tryRunCommand(
+                            "backup",
+                            host -> cluster.createBackup(host, TestSite.SMALL_PARTS, PIN_TIMEOUT, new Progress())))
+                    .isEmpty();
+        }
+
+        Pruner.Result pruneBackups(Long... backupIds) {
+            return site.runCommand(
+                    "prune",
+                    host -> new Pruner(host.openRepository())
+                            .pruneBackups(
+                                    backups -> backups.stream()
+                                            .filter(backup -> List.of(backupIds).contains(backup.backupId()))
+                                            .toList(),
+                                    /* forcesSweep= */ false));
+        }
+
+        byte[] findSegmentChunk(String bucketName) {
+            return site.getObjects(bucketName).entrySet().stream()
+                    .filter(object -> object.getKey().contains("/segment/"))
+                    .findFirst()
+                    .orElseThrow()
+                    .getValue();
+        }
+
+        TestCluster restoreBackup(Backup backup) {
+            site.runCommand("restore", host -> createRestore(host).restoreBackup(backup));
+            return new TestCluster(site, List.of("target"));
+        }
+
+        ClusterRestore createRestore(TestSite.Host host) {
+            var target = new RestoreTarget(
+                    List.of(host.openBucket("target")), List.of(), List.of(), host::openBucket, _ -> {});
+            return new ClusterRestore(host.openRepository(), target, TestSite.SMALL_PARTS, new Progress());
+        }
+    }
+
+    @Test
+    void requestsOfABackupAndAPruneFollowTheChange() {
+        runScenario(fixture -> {
+            fixture.appendChunks(300);
+            fixture.cluster.createBackup();
+            fixture.appendChunks(1);
+            List<StoreRequest> backupRequests = fixture.recordRequests("backup");
+            List<StoreRequest> pruneRequests = fixture.recordRequests("prune");
+
+            fixture.cluster.createBackup();
+            fixture.pruneBackups(1L);
+
+            assertThat(backupRequests)
+                    .filteredOn(BackupTest::isSegmentChunkCopy)
+                    .hasSize(1);
+            assertThat(listTouchedChunks(backupRequests, "/segment/")).hasSize(1);
+            assertThat(listTouchedChunks(pruneRequests, "/segment/")).isEmpty();
+            assertThat(Iterables.concat(backupRequests, pruneRequests))
+                    .noneMatch(request -> request.operation() == Operation.LIST);
+            assertThat(fixture.site.findLeakedObjects()).isEmpty();
+        });
+    }
+
+    @Test
+    void pruneDeletesExactlyTheChunksOfTheDroppedBackupsWithoutAListing() {
+        runScenario(fixture -> {
+            for (int index = 0; index < 6; index++) {
+                fixture.appendChunks(3);
+                fixture.segment.appendBytes(10);
+                fixture.segment.truncateTo(Math.max(0, fixture.segment.getLength() - 200_000));
+                fixture.cluster.createBackup();
+            }
+            List<StoreRequest> requests = fixture.recordRequests("prune");
+
+            for (List<Long> backupIds : List.of(List.of(3L, 4L), List.of(1L), List.of(5L, 2L))) {
+                assertThat(fixture.pruneBackups(backupIds.toArray(Long[]::new)).deletedChunkCount())
+                        .isPositive();
+
+                assertThat(fixture.site.findLeakedObjects()).isEmpty();
+                assertThat(fixture.site.verifyBackups()).isEmpty();
+            }
+            assertThat(requests).noneMatch(request -> request.operation() == Operation.LIST);
+        });
+    }
+
+    @Test
+    void interruptedBackupIsResumedAndItsPinExpires() {
+        runScenario(fixture -> {
+            Backup first = fixture.cluster.createBackup();
+            fixture.appendChunks(20);
+            fixture.interruptBackup(12);
+            assertThat(fixture.site.snapshotRepository().readCatalog().backups())
+                    .containsExactly(first);
+            assertThat(fixture.pruneBackups().sweepPending()).isTrue();
+            List<StoreRequest> requests = fixture.recordRequests("backup");
+
+            Backup second = fixture.cluster.createBackup();
+
+            assertThat(requests).filteredOn(BackupTest::isSegmentChunkCopy).hasSizeBetween(1, 8);
+            fixture.segment.verifyRestored(fixture.restoreBackup(second), second);
+            fixture.site.sleep(PIN_TIMEOUT.multipliedBy(2));
+            assertThat(fixture.cluster.<List<Pin>>callOwner(
+                            CONTAINER_ID, owner -> owner.getPins().listPins()))
+                    .isEmpty();
+        });
+    }
+
+    @Test
+    void pruneSweepsTheUploadsOfAnInterruptedBackupAfterTheNextOne() {
+        runScenario(fixture -> {
+            fixture.appendChunks(10);
+            fixture.interruptBackup(5);
+            fixture.segment.delete();
+            fixture.cluster.callOwner(CONTAINER_ID, Container::collectNow);
+            fixture.cluster.createBackup();
+            assertThat(fixture.site.findLeakedObjects()).isNotEmpty();
+
+            assertThat(fixture.pruneBackups().sweepPending()).isFalse();
+
+            assertThat(fixture.site.findLeakedObjects()).isEmpty();
+            assertThat(fixture.site.verifyBackups()).isEmpty();
+        });
+    }
+
+    @Test
+    void damagedChunkIsReportedSalvagedAndCopiedOnceItIsIntact() {
+        runScenario(fixture -> {
+            fixture.appendChunks(3);
+            byte[] chunk = fixture.findSegmentChunk("source0");
+            chunk[7] ^= 1;
+
+            Backup damaged = fixture.cluster.createBackup();
+            assertThat(damaged.damagedChunkCount()).isOne();
+            assertThat(fixture.cluster.createBackup().damagedChunkCount()).isOne();
+            assertThat(fixture.site.verifyBackups())
+                    .hasSize(2)
+                    .allMatch(problem -> problem.contains("was damaged in the store"));
+            fixture.restoreBackup(damaged).killOwners();
+            assertThat(fixture.findSegmentChunk("target")).isEqualTo(chunk);
+
+            chunk[7] ^= 1;
+            assertThat(fixture.cluster.createBackup().damagedChunkCount()).isZero();
+            fixture.pruneBackups(1L, 2L);
+            assertThat(fixture.site.verifyBackups()).isEmpty();
+            assertThat(fixture.site.getObjects(TestSite.REPOSITORY).keySet())
+                    .noneMatch(key -> key.contains("/damaged/"));
+        });
+    }
+
+    @Test
+    void verificationFindsDamageInTheRepositoryAndCopiesTheChunkAgain() {
+        runScenario(fixture -> {
+            fixture.appendChunks(3);
+            Backup backup = fixture.cluster.createBackup();
+            fixture.findSegmentChunk(TestSite.REPOSITORY)[7] ^= 1;
+            assertThat(fixture.site.verifyBackups()).singleElement().asString().contains("/segment/");
+            assertThatThrownBy(() -> fixture.restoreBackup(backup)).isInstanceOf(CorruptObjectException.class);
+
+            BackupVerifier.Report report = fixture.site.runCommand(
+                    "verify",
+                    host -> new BackupVerifier(
+                                    host.openRepository(),
+                                    Optional.of(host.openRetryingBucket("source0")),
+                                    TestSite.SMALL_PARTS,
+                                    new Progress())
+                            .verifyBackup(backup));
+
+            assertThat(report.recopiedChunkCount()).isOne();
+            assertThat(report.problems()).isEmpty();
+            fixture.segment.verifyRestored(fixture.restoreBackup(backup), backup);
+        });
+    }
+
+    @Test
+    void unfinishedRestoreServesNothingAndRefusesAnotherBackup() {
+        runScenario(fixture -> {
+            fixture.appendChunks(3);
+            Backup first = fixture.cluster.createBackup();
+            Backup second = fixture.cluster.createBackup();
+            fixture.site.store.setFaultInjector(request -> request.key().matches("target/.*/segment/.*")
+                    ? new StoreFault.Fail(ObjectStoreException.Kind.REJECTED)
+                    : new StoreFault.None());
+            assertThatThrownBy(() -> fixture.restoreBackup(first)).isInstanceOf(ObjectStoreException.class);
+            fixture.site.store.setFaultInjector(_ -> new StoreFault.None());
+            var early = new TestCluster(fixture.site, List.of("target"));
+
+            assertThatThrownBy(() -> early.callOwner(CONTAINER_ID, owner -> owner.listSegments("", "", 1)))
+                    .isInstanceOf(ContainerException.class);
+            assertThatThrownBy(() -> fixture.restoreBackup(second)).hasMessageContaining("a restore of another backup");
+
+            early.killOwners();
+            fixture.segment.verifyRestored(fixture.restoreBackup(first), first);
+        });
+    }
+
+    @Test
+    void pausedRestoreKeepsWhatTheClusterOfAFasterOneHasAcknowledged() {
+        runScenario(fixture -> {
+            fixture.appendChunks(1);
+            Backup backup = fixture.cluster.createBackup();
+            TestSite.Host slowHost = fixture.site.startHost("slow");
+            var historyReadCount = new AtomicInteger();
+            // It has read that the container has no history, and is about to end the current one.
+            fixture.site.store.setFaultInjector(request -> {
+                if (request.clientName().equals(slowHost.process().getName())
+                        && request.key().startsWith("target/c0/epoch/")
+                        && historyReadCount.getAndIncrement() == 0) {
+                    slowHost.process().pause();
+                }
+                return new StoreFault.None();
+            });
+            CompletableFuture<?> slowRestore = slowHost.getEnvironment()
+                    .scheduler()
+                    .fork("restore", () -> fixture.createRestore(slowHost).restoreBackup(backup));
+            fixture.site.sleep(Duration.ofSeconds(30));
+            assertThat(slowHost.process().isPaused()).isTrue();
+            TestCluster restored = fixture.restoreBackup(backup);
+            var later = new RecordedSegment(fixture.site, restored, CONTAINER_ID, "later");
+            later.appendBytes(100);
+
+            slowHost.process().resume();
+            fixture.site.environment.scheduler().awaitCompletion(slowRestore);
+
+            assertThat(slowRestore).isCompletedExceptionally();
+            later.appendBytes(100);
+            later.verifyRestored(restored, restored.createBackup());
+        });
+    }
+
+    private static Set<String> listTouchedChunks(List<StoreRequest> requests, String keyPart) {
+        return requests.stream()
+                .flatMap(request -> request.keys().stream())
+                .filter(key -> key.contains(keyPart))
+                .map(key -> key.substring(key.indexOf(keyPart)))
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean isSegmentChunkCopy(StoreRequest request) {
+        return request.operation() == Operation.CREATE
+                && request.key().startsWith(TestSite.REPOSITORY)
+                && request.key().contains("/segment/");
+    }
+
+    private static void runScenario(Consumer<Fixture> scenario) {
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            TestSite.runScenario(seed, site -> {
+                TestCluster cluster = TestCluster.format(site, 1, 1);
+                scenario.accept(new Fixture(site, cluster, new RecordedSegment(site, cluster, CONTAINER_ID, "truck")));
+            });
+        }
+    }
+}
