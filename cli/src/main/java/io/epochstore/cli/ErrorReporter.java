@@ -85,6 +85,7 @@ final class ErrorReporter implements CommandLine.IExecutionExceptionHandler, Com
             case SEGMENT_NOT_FOUND, NODE_NOT_FOUND -> ExitCodes.NOT_FOUND;
             case SEGMENT_EXISTS,
                     SEGMENT_SEALED,
+                    HISTORY_DIVERGED,
                     SEGMENT_SUSPENDED,
                     OFFSET_TRUNCATED,
                     OFFSET_OUT_OF_RANGE,

@@ -111,7 +111,7 @@ public final class AdminClient {
         return sendCommand(() -> anyNode, SET_RETENTION_PAUSED, request, requestTimeout);
     }
 
-    /** Accepts the present content of the store, and thereby the loss of every acknowledged append that it lacks. */
+    /** Starts to import the present content of the store. Every segment gets a new id, and the appends that it lacks are lost. */
     public CompletableFuture<Void> acceptRestore() {
         return sendCommand(() -> anyNode, ACCEPT_RESTORE, AcceptRestoreRequest.getDefaultInstance(), requestTimeout);
     }

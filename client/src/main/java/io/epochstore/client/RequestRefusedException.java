@@ -12,6 +12,7 @@ public final class RequestRefusedException extends EpochstoreException {
 
     private final ErrorReason reason;
     private final long offset;
+    private final long newSegmentId;
 
     RequestRefusedException(ErrorReason reason, String message) {
         this(Errors.createError(reason, message));
@@ -21,6 +22,7 @@ public final class RequestRefusedException extends EpochstoreException {
         super(error.getMessage(), null);
         this.reason = error.getReason();
         this.offset = error.getOffset();
+        this.newSegmentId = error.getNewSegmentId();
     }
 
     /** Returns why the request was refused. It is never a retryable reason, because the client retries those. */
@@ -31,21 +33,28 @@ public final class RequestRefusedException extends EpochstoreException {
     /**
      * Returns the segment's length with {@link ErrorReason#OFFSET_MISMATCH} and {@link ErrorReason#OFFSET_OUT_OF_RANGE},
      * its start offset with {@link ErrorReason#OFFSET_TRUNCATED}, the stored append's offset with
-     * {@link ErrorReason#RESEND_MISMATCH} of a single append, and otherwise empty.
+     * {@link ErrorReason#RESEND_MISMATCH} of a single append, the fork length with {@link ErrorReason#HISTORY_DIVERGED},
+     * and otherwise empty.
      */
     public OptionalLong getOffset() {
         return switch (reason) {
-            case OFFSET_MISMATCH, OFFSET_OUT_OF_RANGE, OFFSET_TRUNCATED -> OptionalLong.of(offset);
+            case OFFSET_MISMATCH, OFFSET_OUT_OF_RANGE, OFFSET_TRUNCATED, HISTORY_DIVERGED -> OptionalLong.of(offset);
             case RESEND_MISMATCH ->
                 offset == AppendResult.UNKNOWN_OFFSET ? OptionalLong.empty() : OptionalLong.of(offset);
             default -> OptionalLong.empty();
         };
     }
 
+    /** Returns the id under which the segment continues with {@link ErrorReason#HISTORY_DIVERGED}, if it does. */
+    public OptionalLong getNewSegmentId() {
+        return newSegmentId == 0 ? OptionalLong.empty() : OptionalLong.of(newSegmentId);
+    }
+
     @Override
     RequestRefusedException createCopy() {
         return new RequestRefusedException(Errors.createError(reason, requireNonNull(getMessage())).toBuilder()
                 .setOffset(offset)
+                .setNewSegmentId(newSegmentId)
                 .build());
     }
 }

@@ -1,7 +1,9 @@
 package io.epochstore.client;
 
+import io.epochstore.protocol.v1.ForkDescription;
 import io.epochstore.protocol.v1.RetentionLimits;
 import io.epochstore.protocol.v1.SegmentDescription;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a segment at one instant.
@@ -11,6 +13,7 @@ import io.epochstore.protocol.v1.SegmentDescription;
  * @param length the offset after the last acknowledged byte; truncation does not change it
  * @param suspended whether a repair could not prove the segment's latest state. It is readable, and refuses all mutations
  *     until an operator resolves it. Acknowledged appends may have followed {@code length}
+ * @param fork the latest renewal of the id by a restore or repair, or null. Only a lookup and a listing state it
  */
 public record SegmentInfo(
         long segmentId,
@@ -19,15 +22,25 @@ public record SegmentInfo(
         long length,
         boolean sealed,
         RetentionPolicy retention,
-        boolean suspended) {
+        boolean suspended,
+        @Nullable Fork fork) {
+    /**
+     * Where a segment continued under a new id.
+     *
+     * @param length the offset below which {@code previousSegmentId} had the same bytes. Any later ones are lost
+     * @param lastCommitTimeMillis the commit time of the last append below {@code length}, or 0
+     */
+    public record Fork(long previousSegmentId, long length, long lastCommitTimeMillis) {}
+
     /** Creates the state of a segment that is not suspended. */
     public SegmentInfo(
             long segmentId, String name, long startOffset, long length, boolean sealed, RetentionPolicy retention) {
-        this(segmentId, name, startOffset, length, sealed, retention, /* suspended= */ false);
+        this(segmentId, name, startOffset, length, sealed, retention, /* suspended= */ false, /* fork= */ null);
     }
 
     static SegmentInfo fromMessage(SegmentDescription segment) {
         RetentionLimits limits = segment.getRetention();
+        ForkDescription fork = segment.getFork();
         return new SegmentInfo(
                 segment.getSegmentId(),
                 segment.getName(),
@@ -35,6 +48,9 @@ public record SegmentInfo(
                 segment.getLength(),
                 segment.getSealed(),
                 new RetentionPolicy(limits.getMaxAgeMillis(), limits.getMaxSizeBytes()),
-                segment.getSuspended());
+                segment.getSuspended(),
+                segment.hasFork()
+                        ? new Fork(fork.getPreviousSegmentId(), fork.getLength(), fork.getLastCommitTimeMillis())
+                        : null);
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.RequestRefusedException;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.EnsembleRecord;
@@ -20,6 +21,7 @@ import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.NodeDescription;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.peer.Assignment;
@@ -128,8 +130,7 @@ class StoreIdentityTest {
             List<String> reusedKeys = acceptRestoreAndFindReusedLogKeys(backup);
             cluster.getNode("node-0").close();
 
-            KnownBug.expectFailure(
-                    "bug-restore-reuses-keys", () -> assertThat(reusedKeys).isEmpty());
+            assertThat(reusedKeys).isEmpty();
         }
     }
 
@@ -145,7 +146,7 @@ class StoreIdentityTest {
     /** Returns the keys of a new append's log chunks in {@code backup}, if the original store has their epoch too. */
     private List<String> acceptRestoreAndFindReusedLogKeys(InMemoryObjectStore backup) {
         awaitConflict("node-0", "is a copy");
-        callNode("node-0", client -> client.getAdmin().acceptRestore());
+        acceptRestore("node-0");
         assertThat(readText("node-0")).isEqualTo("A");
         Set<String> earlierKeys = Set.copyOf(backup.getObjects().keySet());
         appendText("node-0", "C");
@@ -223,20 +224,22 @@ class StoreIdentityTest {
         startNode("node-0", copy, "copy");
         awaitConflict("node-0", "the bucket is behind");
 
-        callNode("node-0", client -> client.getAdmin().acceptRestore());
+        acceptRestore("node-0");
 
         assertThat(readText("node-0")).isEqualTo("A");
     }
 
     @Test
     void eachRestoreInPlaceNeedsAcceptance() {
+        long idInBackups = segmentId;
         for (ObjectStore backup : List.of(replicateBucket(""), replicateBucket(""))) {
             appendText("node-0", "lost");
             cluster.getNode("node-0").drainAndClose();
             startNode("node-0", backup, "unnamed");
             assertThatThrownBy(() -> readText("node-0")).hasMessageContaining("the bucket is behind");
+            segmentId = idInBackups;
 
-            callNode("node-0", client -> client.getAdmin().acceptRestore());
+            acceptRestore("node-0");
 
             appendText("node-0", "C");
             assertThat(readText("node-0")).isEqualTo("AC");
@@ -251,7 +254,7 @@ class StoreIdentityTest {
         startNode("node-0", copy, "unnamed");
         awaitConflict("node-0", "did not stop gracefully");
 
-        callNode("node-0", client -> client.getAdmin().acceptRestore());
+        acceptRestore("node-0");
 
         assertThat(readText("node-0")).isEqualTo("A");
     }
@@ -288,7 +291,7 @@ class StoreIdentityTest {
         startNode("node-0", replicateBucket("http://replica"), "unnamed");
         awaitConflict("node-0", "did not stop gracefully");
 
-        callNode("node-0", client -> client.getAdmin().acceptRestore());
+        acceptRestore("node-0");
 
         assertThat(readText("node-0")).isEqualTo("A");
     }
@@ -301,7 +304,7 @@ class StoreIdentityTest {
             cluster.startNode("other", copy, ensemble);
             awaitConflict("other", "has no evidence");
 
-            callNode("other", client -> client.getAdmin().acceptRestore());
+            acceptRestore("other");
 
             assertThat(readText("other")).isEqualTo("A");
             cluster.getNode("other").close();
@@ -367,7 +370,7 @@ class StoreIdentityTest {
         cluster.startNode("node-0");
         awaitConflict("node-0", "did not stop gracefully");
 
-        callNode("node-0", client -> client.getAdmin().acceptRestore());
+        acceptRestore("node-0");
 
         assertThat(readText("node-0")).isEqualTo("A");
     }
@@ -401,7 +404,7 @@ class StoreIdentityTest {
         awaitConflict("node-0", "bucket 1 was restored");
         assertThat(bucket.hasHealthProbe()).isFalse();
 
-        callNode("node-0", client -> client.getAdmin().acceptRestore());
+        acceptRestore("node-0");
         waitUntil("the node uses the bucket", bucket::hasHealthProbe);
         assertThat(readText("node-0")).isEqualTo("A");
     }
@@ -451,8 +454,7 @@ class StoreIdentityTest {
         cluster.startNode("node-0", exposeAtEndpoint(copy, "http://copy"), cluster.getZooKeeper());
 
         String result = awaitAdmissionOrConflict("node-0") ? readText("node-0") : "refused";
-        KnownBug.expectFailure(
-                "bug-upgrade-serves-outdated-copy", () -> assertThat(result).isIn("AB", "refused"));
+        assertThat(result).isEqualTo("refused");
     }
 
     @Test
@@ -665,6 +667,21 @@ class StoreIdentityTest {
                 () -> callNode(nodeId, client -> client.getAdmin().getTopology())
                         .getStoreConflict()
                         .contains(expectedText));
+    }
+
+    /** Continues with the segment's new id, which the error for its previous one states. */
+    private void acceptRestore(String nodeId) {
+        callNode(nodeId, client -> client.getAdmin().acceptRestore());
+        findNewSegmentId(nodeId);
+    }
+
+    private void findNewSegmentId(String nodeId) {
+        assertThatThrownBy(() -> readText(nodeId))
+                .cause()
+                .isInstanceOfSatisfying(RequestRefusedException.class, refusal -> {
+                    assertThat(refusal.getReason()).isEqualTo(ErrorReason.HISTORY_DIVERGED);
+                    segmentId = refusal.getNewSegmentId().orElseThrow();
+                });
     }
 
     private void appendText(String nodeId, String text) {

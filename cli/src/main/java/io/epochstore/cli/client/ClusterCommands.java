@@ -9,7 +9,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** The {@code cluster} subcommands. */
-@Command(name = "cluster", description = "Inspect and operate a running cluster.")
+@Command(
+        name = "cluster",
+        description = "Inspect and operate a running cluster.",
+        subcommands = AcceptRestoreCommand.class)
 public final class ClusterCommands {
     @Command(
             name = "status",
@@ -35,18 +38,6 @@ public final class ClusterCommands {
     @Command(name = "resume-retention", description = "Resume truncation by retention limits.")
     void resumeRetention(@Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
         setRetentionPaused(connection, printer, false);
-    }
-
-    @Command(
-            name = "accept-restore",
-            description = "Serve from a store that is behind the cluster. Acknowledged appends that it lacks are lost.")
-    void acceptRestore(@Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
-        try (EpochstoreClient client = connection.connectClient()) {
-            client.getAdmin().acceptRestore().join();
-            long restoreCount = client.getAdmin().getTopology().join().getRestoreCount();
-            printer.printResult(
-                    Map.of("restoreCount", restoreCount), "Accepted restore " + restoreCount + "; restart all clients");
-        }
     }
 
     private static void setRetentionPaused(ConnectionOptions connection, ResultPrinter printer, boolean paused) {

@@ -42,6 +42,10 @@ public final class ConnectionOptions {
     @Mixin
     private CredentialOptions credentials;
 
+    Duration getTimeout() {
+        return timeout;
+    }
+
     public EpochstoreClient connectClient() {
         return connectClient(UnaryOperator.identity());
     }

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
@@ -54,7 +55,7 @@ public final class SegmentCommands {
 
     @Command(name = "append", description = "Append a file or standard input of any size, and exit when it is durable.")
     void appendInput(
-            @Mixin SegmentName name,
+            @Mixin ExistingSegment name,
             @Parameters(
                             index = "1",
                             arity = "0..1",
@@ -100,7 +101,7 @@ public final class SegmentCommands {
 
     @Command(name = "read", description = "Write a byte range to standard output; by default, every retained byte.")
     void readRange(
-            @Mixin SegmentName name,
+            @Mixin ExistingSegment name,
             @Mixin StartOptions start,
             @Option(
                             names = "--length",
@@ -137,7 +138,7 @@ public final class SegmentCommands {
             name = "tail",
             description =
                     "Write bytes to standard output as they become durable, by default from the current length, until the segment is sealed.")
-    void tailSegment(@Mixin SegmentName name, @Mixin StartOptions start, @Mixin ConnectionOptions connection) {
+    void tailSegment(@Mixin ExistingSegment name, @Mixin StartOptions start, @Mixin ConnectionOptions connection) {
         try (EpochstoreClient client = connection.connectClient()) {
             SegmentInfo segment = name.getInfo(client);
             long startOffset = start.resolveOffset(client, segment.segmentId(), segment.length());
@@ -170,7 +171,7 @@ public final class SegmentCommands {
     }
 
     @Command(name = "info", description = "Print the state of a segment.")
-    void printInfo(@Mixin SegmentName name, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
+    void printInfo(@Mixin ExistingSegment name, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
         try (EpochstoreClient client = connection.connectClient()) {
             printSegment(printer, name.getInfo(client));
         }
@@ -193,7 +194,7 @@ public final class SegmentCommands {
     }
 
     @Command(name = "seal", description = "Make a segment refuse all later appends. Irreversible.")
-    void sealSegment(@Mixin SegmentName name, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
+    void sealSegment(@Mixin ExistingSegment name, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
         try (EpochstoreClient client = connection.connectClient()) {
             printSegment(
                     printer,
@@ -203,7 +204,7 @@ public final class SegmentCommands {
 
     @Command(name = "truncate", description = "Discard the bytes below an offset. Irreversible.")
     void truncateSegment(
-            @Mixin SegmentName name,
+            @Mixin ExistingSegment name,
             @Parameters(
                             index = "1",
                             paramLabel = "OFFSET",
@@ -222,7 +223,7 @@ public final class SegmentCommands {
 
     @Command(name = "retention", description = "Change the given retention limits of a segment, and print its state.")
     void changeRetention(
-            @Mixin SegmentName name,
+            @Mixin ExistingSegment name,
             @Mixin RetentionOptions retention,
             @Option(names = "--keep-all", description = "Remove both limits.") boolean keepAll,
             @Mixin ConnectionOptions connection,
@@ -242,7 +243,7 @@ public final class SegmentCommands {
     }
 
     @Command(name = "delete", description = "Delete a segment and all its bytes. Irreversible.")
-    void deleteSegment(@Mixin SegmentName name, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
+    void deleteSegment(@Mixin ExistingSegment name, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
         try (EpochstoreClient client = connection.connectClient()) {
             SegmentInfo segment = name.getInfo(client);
             client.deleteSegment(segment.segmentId()).join();
@@ -250,11 +251,23 @@ public final class SegmentCommands {
         }
     }
 
-    private static void printSegment(ResultPrinter printer, SegmentInfo segment) {
+    private static String formatFork(SegmentInfo.@Nullable Fork fork) {
+        return fork == null
+                ? ""
+                : " previousId=%s forkLength=%s%s"
+                        .formatted(
+                                fork.previousSegmentId(),
+                                fork.length(),
+                                fork.lastCommitTimeMillis() == 0
+                                        ? ""
+                                        : " forkCommitTime=" + Instant.ofEpochMilli(fork.lastCommitTimeMillis()));
+    }
+
+    static void printSegment(ResultPrinter printer, SegmentInfo segment) {
         RetentionPolicy retention = segment.retention();
         printer.printResult(
                 segment,
-                "%s\tid=%s startOffset=%s length=%s sealed=%s%s%s%s"
+                "%s\tid=%s startOffset=%s length=%s sealed=%s%s%s%s%s"
                         .formatted(
                                 segment.name(),
                                 segment.segmentId(),
@@ -262,6 +275,7 @@ public final class SegmentCommands {
                                 segment.length(),
                                 segment.sealed(),
                                 segment.suspended() ? " suspended=true" : "",
+                                formatFork(segment.fork()),
                                 retention.maxAgeMillis() == 0 ? "" : " maxAgeMillis=" + retention.maxAgeMillis(),
                                 retention.maxSizeBytes() == 0 ? "" : " maxSizeBytes=" + retention.maxSizeBytes()));
     }

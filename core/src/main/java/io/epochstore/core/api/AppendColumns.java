@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,6 +138,12 @@ public final class AppendColumns implements AutoCloseable {
 
     public long getSegmentId(int index) {
         return values[index * COLUMN_COUNT + SEGMENT_ID];
+    }
+
+    public void replaceSegmentIds(LongUnaryOperator replace) {
+        for (int position = SEGMENT_ID; position < values.length; position += COLUMN_COUNT) {
+            values[position] = replace.applyAsLong(values[position]);
+        }
     }
 
     public long getWriterIdHigh(int index) {

@@ -6,15 +6,21 @@ public final class ContainerException extends RuntimeException {
 
     private final ErrorCode code;
     private final long offset;
+    private final long newSegmentId;
 
     public ContainerException(ErrorCode code, String message) {
         this(code, message, 0);
     }
 
     public ContainerException(ErrorCode code, String message, long offset) {
+        this(code, message, offset, 0);
+    }
+
+    public ContainerException(ErrorCode code, String message, long offset, long newSegmentId) {
         super(message, null, false, false);
         this.code = code;
         this.offset = offset;
+        this.newSegmentId = newSegmentId;
     }
 
     /**
@@ -23,6 +29,11 @@ public final class ContainerException extends RuntimeException {
      */
     public long getOffset() {
         return offset;
+    }
+
+    /** Returns the id under which the segment continues for {@code HISTORY_DIVERGED}, if it does; and otherwise 0. */
+    public long getNewSegmentId() {
+        return newSegmentId;
     }
 
     public ErrorCode getCode() {

@@ -25,6 +25,14 @@ public interface ContainerFactory {
      */
     CompletableFuture<ListedEpoch> listHighestEpoch(int containerId, boolean restoreAccepted);
 
+    /**
+     * Imports a container of which the cluster has no evidence, if the store is an accepted copy and the container has not
+     * started a history since. Must precede the opening of an instance. Retries until the result is cancelled.
+     *
+     * @param onStart runs if there is something to import, which takes a listing of all keys of the container
+     */
+    CompletableFuture<?> importIfAccepted(int containerId, Runnable onStart);
+
     /** Returns whether the store has an epoch of the container after {@code epoch}. Makes one attempt. */
     CompletableFuture<Boolean> hasLaterEpoch(int containerId, long epoch);
 

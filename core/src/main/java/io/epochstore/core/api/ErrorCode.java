@@ -33,6 +33,8 @@ public enum ErrorCode {
     VERSION_MISMATCH,
     /** A condition of an attribute update does not hold. The exception's offset is the index of the first such condition. */
     ATTRIBUTE_MISMATCH,
+    /** The segment id is from a history that a restore or repair has ended. The exception's offset is the fork length. */
+    HISTORY_DIVERGED,
     /** The segment's name is outside the caller's {@link NameScope}. */
     ACCESS_DENIED,
     /** A memory or queue limit is reached: retry after a backoff. */

@@ -1,5 +1,7 @@
 package io.epochstore.core.api;
 
+import java.util.Optional;
+
 /**
  * The committed state of a segment.
  *
@@ -7,6 +9,7 @@ package io.epochstore.core.api;
  * @param length the offset of the next append; truncation does not change it
  * @param suspended whether a repair could not prove the segment's latest state. It is readable, and refuses all mutations
  *     until an operator resolves it. Acknowledged appends may have followed {@code length}
+ * @param fork the latest renewal of the segment's id. Only a lookup and a listing state it
  */
 public record SegmentInfo(
         long segmentId,
@@ -15,10 +18,30 @@ public record SegmentInfo(
         long length,
         boolean sealed,
         RetentionPolicy retention,
-        boolean suspended) {
+        boolean suspended,
+        Optional<SegmentFork> fork) {
+    public SegmentInfo(
+            long segmentId,
+            String name,
+            long startOffset,
+            long length,
+            boolean sealed,
+            RetentionPolicy retention,
+            boolean suspended) {
+        this(segmentId, name, startOffset, length, sealed, retention, suspended, Optional.empty());
+    }
+
     /** Creates the state of a segment that is not suspended. */
     public SegmentInfo(
             long segmentId, String name, long startOffset, long length, boolean sealed, RetentionPolicy retention) {
         this(segmentId, name, startOffset, length, sealed, retention, /* suspended= */ false);
+    }
+
+    public SegmentInfo withSegmentId(long newId) {
+        return new SegmentInfo(newId, name, startOffset, length, sealed, retention, suspended, fork);
+    }
+
+    public SegmentInfo withFork(Optional<SegmentFork> newFork) {
+        return new SegmentInfo(segmentId, name, startOffset, length, sealed, retention, suspended, newFork);
     }
 }

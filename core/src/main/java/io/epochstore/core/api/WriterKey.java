@@ -8,6 +8,10 @@ public record WriterKey(long segmentId, long writerIdHigh, long writerIdLow) imp
         this(segmentId, writerId.getMostSignificantBits(), writerId.getLeastSignificantBits());
     }
 
+    public WriterKey withSegmentId(long newId) {
+        return new WriterKey(newId, writerIdHigh, writerIdLow);
+    }
+
     public UUID writerId() {
         return new UUID(writerIdHigh, writerIdLow);
     }

@@ -12,4 +12,8 @@ public record WriterOpening(WriterKey key, OptionalLong expectedGeneration, long
     public WriterOpening(WriterKey key, OptionalLong expectedGeneration) {
         this(key, expectedGeneration, 0);
     }
+
+    public WriterOpening withSegmentId(long newId) {
+        return new WriterOpening(key.withSegmentId(newId), expectedGeneration, minLastSequence);
+    }
 }

@@ -154,14 +154,13 @@ public final class StoreOwnership {
         });
     }
 
-    /** Returns whether a format bucket is known not to be the one that {@code format} was given. May create probe objects. */
-    public boolean hasMovedSinceFormat() {
-        return IntStream.range(0, formatBuckets.size()).anyMatch(index -> {
+    /** Returns whether each format bucket is known to be the one that {@code format} was given. May create probe objects. */
+    public boolean isWhereFormatted() {
+        return IntStream.range(0, formatBuckets.size()).allMatch(index -> {
             OriginCheck check = formatBuckets.get(index);
             return tryOpenBucket(cluster.bucketNames().get(index))
-                    .filter(original ->
-                            !original.getName().equals(check.bucket().getName())
-                                    || check.findRelation(List.of(original.getUri())) == Relation.COPY)
+                    .filter(original -> original.getName().equals(check.bucket().getName())
+                            && check.findRelation(List.of(original.getUri())) == Relation.ORIGINAL)
                     .isPresent();
         });
     }

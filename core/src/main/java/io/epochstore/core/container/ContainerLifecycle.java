@@ -14,6 +14,7 @@ import io.epochstore.core.api.Termination;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.state.epoch.AbsenceVerifier;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.MemoryAccount;
@@ -115,6 +116,7 @@ final class ContainerLifecycle {
     private Duration reserveDelay = MIN_RESERVE_DELAY;
     private @Nullable HandoffGrant issuedGrant;
     private volatile boolean retentionPaused;
+    private volatile @Nullable Lineage lineage;
     private volatile List<String> absentKeysOfFailedClaim = List.of();
 
     // Written on the executor, and read by getStatus.
@@ -221,7 +223,15 @@ final class ContainerLifecycle {
                 instance.load().toLoad(),
                 current == null ? ContainerStatus.Backlog.NONE : current.getBacklog(),
                 takeoverCost,
-                current == null ? takeoverDamage : current.getDamage());
+                current == null
+                        ? takeoverDamage
+                        : current.getDamage().replaceSegmentIds(requireNonNull(lineage)::toPublicId));
+    }
+
+    /** Returns null until the instance first serves. It serves only one history. */
+    @Nullable
+    Lineage getLineage() {
+        return lineage;
     }
 
     /** Applies to every retention pass that starts after this call, in any epoch. */
@@ -239,7 +249,13 @@ final class ContainerLifecycle {
         if (phase != Phase.SERVING) {
             command.detachPayloads(node.allocator());
         }
-        dispatch(new Request(RequestKind.MUTATION, current -> current.submitCommand(command), command::fail));
+        dispatch(new Request(
+                RequestKind.MUTATION,
+                current -> {
+                    command.resolveSegmentIds(requireNonNull(lineage));
+                    current.submitCommand(command);
+                },
+                command::fail));
     }
 
     private void dispatch(Request request) {
@@ -444,6 +460,13 @@ final class ContainerLifecycle {
     }
 
     private void startServing(EpochTransition.Claim claim) {
+        Lineage served = lineage;
+        if (served != null && served.getFirstEpoch() != claim.lineage().getFirstEpoch()) {
+            // Queued commands and open reads have resolved their segment ids in the earlier history.
+            terminate(Termination.Reason.FENCED, null);
+            return;
+        }
+        lineage = claim.lineage();
         EpochScope scope = transition.getScope();
         reserveDelay = MIN_RESERVE_DELAY;
         ownerScope = scope;

@@ -19,6 +19,7 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.table.BlockCache;
+import io.epochstore.core.history.CopyImport;
 import io.epochstore.core.maintenance.compaction.CompactionMemory;
 import io.epochstore.core.maintenance.gc.BatchBudget;
 import io.epochstore.core.maintenance.retention.WallClockHistory;
@@ -46,10 +47,15 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The entry point of the module: owns a node's budgets and block cache, and creates its containers. */
 public final class ContainerRuntime implements ContainerFactory {
+    /** An import holds the headers of a live log and a row for each segment. */
+    private static final int MAX_CONCURRENT_IMPORTS = 16;
+
     private final NodeResources node;
+    private final MemoryBudget importPermits = MemoryBudget.createStandalone(MAX_CONCURRENT_IMPORTS);
 
     private final ClusterRecord cluster;
 
@@ -140,11 +146,41 @@ public final class ContainerRuntime implements ContainerFactory {
 
     @Override
     public CompletableFuture<ListedEpoch> listHighestEpoch(int containerId, boolean restoreAccepted) {
+        return callInScope(
+                containerId,
+                "list-epochs",
+                scope -> new EpochListing(
+                                scope.getStore(),
+                                scope.getSessions()::getSession,
+                                scope.getEnvironment().scheduler(),
+                                restoreAccepted)
+                        .findHighestEpoch());
+    }
+
+    @Override
+    public CompletableFuture<?> importIfAccepted(int containerId, Runnable onStart) {
+        return callInScope(containerId, "import", scope -> {
+            var copyImport =
+                    new CopyImport(scope.getStore(), scope.getEnvironment(), scope.getTableStore(), node.nodeId());
+            copyImport.findPendingImport().ifPresent(importId -> {
+                onStart.run();
+                importPermits.acquireBlocking(1, scope.getEnvironment().scheduler());
+                try {
+                    var _ = copyImport.importContainer(importId);
+                } finally {
+                    importPermits.release(1);
+                }
+            });
+            return true;
+        });
+    }
+
+    /** Cancelling the result cancels the task and its requests. */
+    private <T> CompletableFuture<T> callInScope(int containerId, String name, Function<EpochScope, T> task) {
         EpochScope scope = createScope(containerId);
-        Scheduler tasks = scope.getEnvironment().scheduler();
-        var listing = new EpochListing(scope.getStore(), scope.getSessions()::getSession, tasks, restoreAccepted);
-        CompletableFuture<ListedEpoch> result = tasks.fork(
-                        "list-epochs", () -> RequestClass.TAKEOVER.call(listing::findHighestEpoch))
+        CompletableFuture<T> result = scope.getEnvironment()
+                .scheduler()
+                .fork(name, () -> RequestClass.TAKEOVER.call(() -> task.apply(scope)))
                 .copy();
         Futures.addListener(result, scope::cancel);
         return result;

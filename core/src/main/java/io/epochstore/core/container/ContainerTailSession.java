@@ -1,6 +1,9 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TailSession;
+import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.read.tail.TailRegistry;
 import io.epochstore.core.read.tail.TailSubscriber;
 import java.util.HashMap;
@@ -19,6 +22,7 @@ import java.util.function.Consumer;
 final class ContainerTailSession<K> implements TailSession<K> {
     private final ContainerLifecycle lifecycle;
     private final TailSubscriber<K> subscriber;
+    private final PublicIds ids;
 
     /** Confined to the container's executor. */
     private final Map<K, QueuedSubscription> queuedByKey = new HashMap<>();
@@ -27,7 +31,8 @@ final class ContainerTailSession<K> implements TailSession<K> {
         OptionalLong limitOffset = OptionalLong.empty();
     }
 
-    ContainerTailSession(ContainerLifecycle lifecycle, TailSubscriber<K> subscriber) {
+    ContainerTailSession(ContainerLifecycle lifecycle, TailSubscriber<K> subscriber, PublicIds ids) {
+        this.ids = ids;
         this.lifecycle = lifecycle;
         this.subscriber = subscriber;
     }
@@ -38,8 +43,12 @@ final class ContainerTailSession<K> implements TailSession<K> {
         lifecycle.executeNow(_ -> queuedByKey.put(key, queued));
         lifecycle.submitRequest(
                 owner -> {
-                    if (queuedByKey.remove(key, queued)) {
-                        owner.getTails().subscribe(subscriber, key, segmentId, offset);
+                    long storedId = ids.getLineage().toStoredId(segmentId);
+                    if (storedId == Lineage.NO_SEGMENT_ID && !ids.areStoredIds()) {
+                        owner.getTails().unsubscribe(subscriber, key);
+                        rejectOutdatedId(key, segmentId, queued);
+                    } else if (queuedByKey.remove(key, queued)) {
+                        owner.getTails().subscribe(subscriber, key, storedId, offset);
                         queued.limitOffset.ifPresent(limit -> owner.getTails().setLimit(subscriber, key, limit));
                     }
                 },
@@ -76,6 +85,16 @@ final class ContainerTailSession<K> implements TailSession<K> {
     @Override
     public void close() {
         updateSubscriptions(queuedByKey::clear, tails -> tails.unsubscribeAll(subscriber));
+    }
+
+    private void rejectOutdatedId(K key, long segmentId, QueuedSubscription queued) {
+        var absence = new ContainerException(ErrorCode.SEGMENT_NOT_FOUND, "segment " + segmentId + " does not exist");
+        var _ = ids.convertFailure(segmentId, absence)
+                .thenAccept(failure -> lifecycle.executeNow(_ -> {
+                    if (queuedByKey.remove(key, queued)) {
+                        subscriber.rejectSubscription(key, failure);
+                    }
+                }));
     }
 
     private void updateSubscriptions(Runnable updateQueued, Consumer<TailRegistry> updateStarted) {

@@ -10,6 +10,7 @@ import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.format.metadata.Counter;
+import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.recovery.Handoff;
 import io.epochstore.core.recovery.RecoveredState;
@@ -58,7 +59,8 @@ final class EpochTransition {
             JournalWriter journal,
             UUID attemptId,
             ContainerStatus.TakeoverCost cost,
-            List<Long> minimumNameVersions) {}
+            List<Long> minimumNameVersions,
+            Lineage lineage) {}
 
     /** What an owner has committed, once it has stopped for good and has no slot in flight. */
     record StoppedEpoch(RecoveredState state, EpochLog log, List<Long> minimumNameVersions) {}
@@ -69,6 +71,8 @@ final class EpochTransition {
         environment = scope.getEnvironment();
         tasks = environment.scheduler();
         takeover = scope.getTakeover();
+        // Otherwise a damaged lineage would cost an epoch in each attempt.
+        takeover.setStateCheck(this::loadLineage);
     }
 
     /** Returns whether a claim may reuse reads, also failed ones, from before its start. */
@@ -192,7 +196,8 @@ final class EpochTransition {
                             && takeover.getAttemptId().equals(grant.position().attemptId())
                     ? grant.minimumNameVersions()
                     : List.of();
-            return new Claim(state, journal, takeover.getAttemptId(), cost, minimumNameVersions);
+            return new Claim(
+                    state, journal, takeover.getAttemptId(), cost, minimumNameVersions, loadLineage(state.journal()));
         });
     }
 
@@ -200,6 +205,12 @@ final class EpochTransition {
     private void witnessVersion(JournalState version) {
         var position = new TakeoverHint(version.epoch(), version.offset() + 1, 0, takeover.getAttemptId());
         tasks.await(scope.getWitness().recordPosition(position));
+    }
+
+    private Lineage loadLineage(JournalState journal) {
+        var tables =
+                new MetadataView(journal.containerId(), scope.getTableStore().openView(journal.tables()));
+        return scope.getStore().rereadAsOwner(journal.epoch(), () -> Lineage.load(journal, tables));
     }
 
     /** Runs {@code step} after the previous one, because a {@link Takeover} serves one task at a time. */

@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import com.google.common.math.LongMath;
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.AppendResults;
 import io.epochstore.core.api.AttributeRange;
@@ -25,6 +26,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
+import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.read.query.SegmentQueries;
 import io.epochstore.core.read.tail.TailSubscriber;
 import io.epochstore.core.write.command.AppendCommand;
@@ -42,6 +44,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -65,97 +68,124 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     @Override
     public CompletableFuture<SegmentInfo> createSegment(
             String name, RetentionPolicy retention, long creationToken, OptionalLong expectedVersion) {
-        return submitCommand(new CreateCommand(name, retention, creationToken, expectedVersion));
+        return getIds().convertValue(
+                        submitCommand(new CreateCommand(name, retention, creationToken, expectedVersion)),
+                        getIds()::convertInfo);
     }
 
     @Override
     public CompletableFuture<List<Outcome<OpenedWriter>>> openWritersConditionally(
             List<WriterOpening> openings, long openToken) {
-        return submitCommand(new OpenWritersCommand(openings, openToken));
+        return getIds().convertOutcomes(
+                        openings.stream()
+                                .map(opening -> opening.key().segmentId())
+                                .toList(),
+                        submitCommand(new OpenWritersCommand(openings, openToken)));
     }
 
     @Override
     public CompletableFuture<Boolean> removeWriter(WriterKey writer, long generation) {
-        return submitCommand(new RemoveWriterCommand(writer, generation));
+        return getIds().convertResult(
+                        writer.segmentId(),
+                        submitCommand(new RemoveWriterCommand(writer, generation)),
+                        existed -> existed);
     }
 
     @Override
     public CompletableFuture<AppendResults> append(AppendColumns appends) {
-        return submitCommand(new AppendCommand(appends));
+        return getIds().convertAppends(appends, () -> submitCommand(new AppendCommand(appends)));
     }
 
     @Override
     public CompletableFuture<SegmentInfo> updateAttributes(long segmentId, AttributeUpdate update) {
-        return submitCommand(new UpdateAttributesCommand(segmentId, update));
+        return submitSegmentCommand(segmentId, new UpdateAttributesCommand(segmentId, update));
     }
 
     @Override
     public CompletableFuture<AttributeScan> scanAttributes(long segmentId, AttributeRange range, int limit) {
-        return submitQuery(queries -> queries.scanAttributes(segmentId, range, limit, scope));
+        return submitSegmentQuery(segmentId, (queries, storedId) -> {
+            AttributeScan scan = queries.scanAttributes(storedId, range, limit, scope);
+            return new AttributeScan(scan.segment().withSegmentId(segmentId), scan.attributes());
+        });
     }
 
     @Override
     public CompletableFuture<OffsetRange> findEventTimeRange(long segmentId, long sinceMillis, long untilMillis) {
-        return submitQuery(queries -> queries.findEventTimeRange(segmentId, sinceMillis, untilMillis, scope));
+        return submitSegmentQuery(
+                segmentId,
+                (queries, storedId) -> queries.findEventTimeRange(storedId, sinceMillis, untilMillis, scope));
     }
 
     @Override
     public CompletableFuture<SegmentInfo> sealSegment(long segmentId) {
-        return submitCommand(SegmentCommand.forSeal(segmentId));
+        return submitSegmentCommand(segmentId, SegmentCommand.forSeal(segmentId));
     }
 
     @Override
     public CompletableFuture<SegmentInfo> truncateSegment(long segmentId, long offset) {
-        return submitCommand(SegmentCommand.forTruncate(segmentId, offset));
+        return submitSegmentCommand(segmentId, SegmentCommand.forTruncate(segmentId, offset));
     }
 
     @Override
     public CompletableFuture<SegmentInfo> setRetention(
             long segmentId, RetentionPolicy retention, OptionalLong expectedVersion) {
-        return submitCommand(SegmentCommand.forSetRetention(segmentId, retention, expectedVersion));
+        return submitSegmentCommand(segmentId, SegmentCommand.forSetRetention(segmentId, retention, expectedVersion));
     }
 
     @Override
     public CompletableFuture<SegmentInfo> deleteSegment(long segmentId) {
-        return submitCommand(SegmentCommand.forDelete(segmentId));
+        return submitSegmentCommand(segmentId, SegmentCommand.forDelete(segmentId));
     }
 
     @Override
     public CompletableFuture<SegmentInfo> getSegmentInfo(long segmentId) {
-        return submitQuery(queries -> queries.getSegmentInfo(segmentId, scope));
+        return submitSegmentQuery(
+                segmentId,
+                (queries, storedId) -> queries.toPublicInfo(queries.getSegmentInfo(storedId, scope), getLineage()));
     }
 
     @Override
     public CompletableFuture<SegmentInfo> getSegmentInfo(String name) {
-        return submitQuery(queries -> queries.getSegmentInfo(name, scope));
+        return submitQuery(queries -> queries.toPublicInfo(queries.getSegmentInfo(name, scope), getLineage()));
     }
 
     @Override
     public CompletableFuture<List<SegmentInfo>> listSegments(String prefix, String afterName, int limit) {
-        return submitQuery(queries -> queries.listSegments(prefix, afterName, limit, scope));
+        return submitQuery(queries -> queries.listSegments(prefix, afterName, limit, scope).stream()
+                .map(info -> queries.toPublicInfo(info, getLineage()))
+                .toList());
     }
 
     @Override
     public CompletableFuture<Long> findOffset(long segmentId, long timeMillis) {
-        return submitQuery(queries -> queries.findOffset(segmentId, timeMillis, scope));
+        return submitSegmentQuery(segmentId, (queries, storedId) -> queries.findOffset(storedId, timeMillis, scope));
     }
 
     @Override
     public CompletableFuture<RangeRead> openRead(long segmentId, long offset, long maxLength) {
-        ResumingRangeRead.Opener opener = (nextOffset, remainingLength) ->
-                submitQuery(queries -> queries.openRead(segmentId, nextOffset, remainingLength, scope, tenant));
-        return submitQuery(queries ->
-                new ResumingRangeRead(queries.openRead(segmentId, offset, maxLength, scope, tenant), offset, opener));
+        return submitRead(
+                segmentId,
+                offset,
+                maxLength,
+                (queries, storedId, length) -> new ResumingRangeRead(
+                        queries.openRead(storedId, offset, length, scope, tenant),
+                        offset,
+                        (nextOffset, remainingLength) -> submitQuery(
+                                next -> next.openRead(storedId, nextOffset, remainingLength, scope, tenant))));
     }
 
     @Override
     public CompletableFuture<RangeRead> openUnconfirmedRead(long segmentId, long offset, long maxLength) {
-        return submitQuery(queries -> queries.openUnconfirmedRead(segmentId, offset, maxLength, scope, tenant));
+        return submitRead(
+                segmentId,
+                offset,
+                maxLength,
+                (queries, storedId, length) -> queries.openUnconfirmedRead(storedId, offset, length, scope, tenant));
     }
 
     @Override
     public <K> TailSession<K> openTailSession(TailListener<K> listener) {
-        return new ContainerTailSession<>(lifecycle, new TailSubscriber<>(listener, scope, tenant));
+        return new ContainerTailSession<>(lifecycle, new TailSubscriber<>(listener, scope, tenant), getIds());
     }
 
     @Override
@@ -243,8 +273,55 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
         return submitMaintenance(BackgroundWork::awaitRetentionTruncations);
     }
 
+    private PublicIds getIds() {
+        return new PublicIds(
+                lifecycle::getLineage,
+                publicIds -> submitQuery(queries -> queries.explainAbsences(publicIds, getLineage(), scope)));
+    }
+
+    private Lineage getLineage() {
+        return getIds().getLineage();
+    }
+
+    private CompletableFuture<SegmentInfo> submitSegmentCommand(long segmentId, Command<SegmentInfo> command) {
+        return getIds().convertResult(segmentId, submitCommand(command), getIds()::convertInfo);
+    }
+
+    /** {@code query} receives the stored id of {@code segmentId}. */
+    private <T> CompletableFuture<T> submitSegmentQuery(long segmentId, BiFunction<SegmentQueries, Long, T> query) {
+        return getIds().convertResult(
+                        segmentId,
+                        submitQuery(queries -> query.apply(queries, getLineage().toStoredId(segmentId))),
+                        value -> value);
+    }
+
+    private interface StoredRangeOpener {
+        RangeRead openRead(SegmentQueries queries, long storedId, long maxLength);
+    }
+
+    /** An outdated {@code segmentId} can read below its fork length. */
+    private CompletableFuture<RangeRead> submitRead(
+            long segmentId, long offset, long maxLength, StoredRangeOpener opener) {
+        return submitSegmentQuery(segmentId, (queries, storedId) -> {
+            if (getLineage().isRoot()) {
+                return opener.openRead(queries, storedId, maxLength);
+            }
+            Optional<Lineage.Fork> fork = storedId == Lineage.NO_SEGMENT_ID
+                    ? queries.findFork(segmentId, getLineage()).filter(found -> offset >= 0 && offset < found.length())
+                    : Optional.empty();
+            RangeRead read = opener.openRead(
+                    queries,
+                    fork.map(Lineage.Fork::storedId).orElse(storedId),
+                    fork.map(found -> Math.min(maxLength, found.length() - offset))
+                            .orElse(maxLength));
+            long endOffset = fork.isPresent() ? LongMath.saturatedAdd(offset, maxLength) : read.getEndOffset();
+            return new PublicRangeRead(read, segmentId, endOffset, getIds());
+        });
+    }
+
     private <T> CompletableFuture<T> submitCommand(Command<T> command) {
         command.setScope(scope);
+        command.markPublicIds();
         lifecycle.submitCommand(command);
         return command.getFuture();
     }

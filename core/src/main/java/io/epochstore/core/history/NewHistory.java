@@ -13,6 +13,7 @@ import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.Counter;
+import io.epochstore.core.format.metadata.ForkRow;
 import io.epochstore.core.format.metadata.HistoryRow;
 import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.metadata.MetadataBatch;
@@ -43,7 +44,7 @@ public final class NewHistory {
     /** The caller numbers its own chunks of the first epoch below this offset. */
     private static final long FIRST_TABLE_OFFSET = 1L << 56;
 
-    private static final long BLOCK_CACHE_BYTES = 4 << 20;
+    private static final long BLOCK_CACHE_BYTES = 1 << 20;
     private static final long MAX_BATCH_HEAP_BYTES = 16 << 20;
 
     private final ContainerStore store;
@@ -74,16 +75,16 @@ public final class NewHistory {
         return new NewHistory(
                 store,
                 environment,
-                HistoryBoundary.endHistory(store, environment, author, highestKnownEpoch, /* isCopy= */ false));
+                HistoryBoundary.endHistory(store, environment, author, highestKnownEpoch, /* importId= */ 0));
     }
 
-    /** Like {@link #begin}, for a copy. Whichever attempt commits the history then renews all ids. */
+    /** Like {@link #begin}, for the accepted restore {@code importId}. Whichever attempt commits the history then renews all ids. */
     public static NewHistory beginImport(
-            ContainerStore store, Environment environment, String author, long highestKnownEpoch) {
+            ContainerStore store, Environment environment, String author, long highestKnownEpoch, long importId) {
         return new NewHistory(
                 store,
                 environment,
-                HistoryBoundary.endHistory(store, environment, author, highestKnownEpoch, /* isCopy= */ true));
+                HistoryBoundary.endHistory(store, environment, author, highestKnownEpoch, importId));
     }
 
     /** Returns whether this or an unfinished earlier attempt began with {@link #beginImport}. */
@@ -118,10 +119,7 @@ public final class NewHistory {
      */
     public HistoryReport commit(RecoveredState state, IdRenewal renewal, Consumer<MetadataBatch> editRows) {
         JournalState last = state.journal();
-        long logEnd = last.logStart()
-                + state.getLogHeaders().stream()
-                        .filter(header -> header.key().epoch() == last.epoch())
-                        .count();
+        long logEnd = state.getLogEnd();
         JournalState next = last.startNextEpoch(
                 EpochEnd.ofStoppedOwner(last, logEnd), last.placement(), store.getTimeMillis(environment.clock()));
         List<LiveChunk> liveLog = state.liveLog().stream().map(LiveChunk::new).toList();
@@ -219,7 +217,8 @@ public final class NewHistory {
                 flushBatch(batch, tables);
                 batch = openTables(tables).newBatch();
             }
-            batch.putForkLength(history.firstEpoch(), segment.segmentId(), segment.length());
+            batch.putFork(new ForkRow(
+                    history.firstEpoch(), segment.segmentId(), segment.length(), segment.lastCommitTimeMillis()));
         }
         batch.putHistory(history);
         batch.putCounter(Counter.NEXT_SERIAL, history.firstSerial());

@@ -53,10 +53,10 @@ public final class HistoryBoundary {
      * Runs all steps but the last. Needs no intact object of the container.
      *
      * @param highestKnownEpoch the highest epoch of which the caller has seen a key or a claim, or 0
-     * @param isCopy whether the container may lack operations that its original has acknowledged
+     * @param importId 0, unless the container is a copy that may lack operations which its original has acknowledged
      */
     public static HistoryBoundary endHistory(
-            ContainerStore store, Environment environment, String author, long highestKnownEpoch, boolean isCopy) {
+            ContainerStore store, Environment environment, String author, long highestKnownEpoch, long importId) {
         var epochs = new EpochSearch(store, environment.scheduler());
         while (true) {
             EpochSearch.ChainEnd end = epochs.findChainEnd();
@@ -66,7 +66,8 @@ public final class HistoryBoundary {
                     store,
                     environment,
                     author,
-                    new HistoryRecords.Start(firstEpoch, end.lastEpoch(), isCopy || end.renewsAllIds()));
+                    new HistoryRecords.Start(
+                            firstEpoch, end.lastEpoch(), importId != 0 || end.renewsAllIds(), importId));
             boundary.fenceEpoch(end.lastEpoch());
             if (boundary.tryCreateTerminalRecord(end.freeEpoch())) {
                 // The store lacks the records up to this epoch, but its owner may still run, or its objects return.
@@ -144,10 +145,27 @@ public final class HistoryBoundary {
      * @throws CorruptObjectException if a needed object is damaged or lost
      */
     public Optional<RecoveredState> recoverEndedEpoch() {
-        if (getEndedEpoch() < Format.FIRST_EPOCH) {
+        return recoverEpoch(store, environment, getEndedEpoch());
+    }
+
+    /** Returns what {@link #recoverEndedEpoch} would return if no owner runs. Writes nothing. */
+    public static Optional<RecoveredState> recoverLastState(ContainerStore store, Environment environment) {
+        return recoverEpoch(
+                store,
+                environment,
+                new EpochSearch(store, environment.scheduler()).findChainEnd().lastEpoch());
+    }
+
+    /** Returns whether the container is a copy whose history has ended, and the next has not been committed. */
+    public static boolean hasUnfinishedImport(ContainerStore store, Environment environment) {
+        return new EpochSearch(store, environment.scheduler()).findChainEnd().renewsAllIds();
+    }
+
+    private static Optional<RecoveredState> recoverEpoch(ContainerStore store, Environment environment, long epoch) {
+        if (epoch < Format.FIRST_EPOCH) {
             return Optional.empty();
         }
-        var key = new EpochKey(store.containerId(), getEndedEpoch());
+        var key = new EpochKey(store.containerId(), epoch);
         EpochRecord ended = store.rereadOnFailure(() -> EpochRecord.read(store, key.epoch())
                 .filter(found -> !found.isTerminal())
                 .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "its epoch has left other objects")));
@@ -160,8 +178,7 @@ public final class HistoryBoundary {
                 environment.scheduler().sleep(delay);
                 state = store.rereadOnFailure(() -> recovery.tryReadCommitted(TakeoverHint.NONE));
             }
-            return Optional.of(
-                    state.orElseThrow(() -> new FencedException(key, "its owner checkpoints after its fence")));
+            return Optional.of(state.orElseThrow(() -> new FencedException(key, "its owner still checkpoints")));
         });
     }
 

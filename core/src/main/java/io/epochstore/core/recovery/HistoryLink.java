@@ -20,7 +20,7 @@ public record HistoryLink(
         boolean renewsAllIds,
         ImmutableLongArray forkedSegmentIds,
         ImmutableLongArray forkLengths) {
-    static final HistoryLink NONE = ofTerminalRecord(new HistoryRecords.Start(0, 0, /* renewsAllIds= */ false));
+    static final HistoryLink NONE = ofTerminalRecord(new HistoryRecords.Start(0, 0, /* renewsAllIds= */ false, 0));
 
     static HistoryLink ofTerminalRecord(HistoryRecords.Start start) {
         return new HistoryLink(
@@ -32,7 +32,7 @@ public record HistoryLink(
     }
 
     HistoryRecords.Start toStart() {
-        return new HistoryRecords.Start(nextFirstEpoch, parentEpoch, renewsAllIds);
+        return new HistoryRecords.Start(nextFirstEpoch, parentEpoch, renewsAllIds, /* importId= */ 0);
     }
 
     void writeTo(BinaryWriter writer) {

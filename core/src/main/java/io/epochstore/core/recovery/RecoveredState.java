@@ -26,6 +26,14 @@ public record RecoveredState(JournalState journal, List<StoredLogHeader> liveLog
                         : liveLog.getFirst().header().key());
     }
 
+    /** Returns the slot after the committed log of the journal's epoch. */
+    public long getLogEnd() {
+        return journal.logStart()
+                + liveLog.stream()
+                        .filter(stored -> stored.header().key().epoch() == journal.epoch())
+                        .count();
+    }
+
     public List<LogHeader> getLogHeaders() {
         return liveLog.stream().map(StoredLogHeader::header).toList();
     }

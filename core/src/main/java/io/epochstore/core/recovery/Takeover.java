@@ -73,6 +73,7 @@ public final class Takeover {
     private @Nullable UUID offeredAttemptId;
     private @Nullable UUID confirmedAttemptId;
     private volatile boolean waitsForWitness;
+    private Consumer<JournalState> checkState = _ -> {};
     private Duration sealDuration = Duration.ZERO;
     private Duration claimDuration = Duration.ZERO;
 
@@ -105,6 +106,11 @@ public final class Takeover {
         this.environment = environment;
         this.scheduler = environment.scheduler();
         this.epochs = new EpochSearch(store, scheduler);
+    }
+
+    /** Makes {@link #claim} pass the last version of the sealed epoch to {@code check}, whose exception prevents the claim. */
+    public void setStateCheck(Consumer<JournalState> check) {
+        checkState = check;
     }
 
     /** Returns an offer that states what {@link #prefetch} has read. Its attempt id replaces that of any earlier offer. */
@@ -420,6 +426,7 @@ public final class Takeover {
             }
             return recovery.seal(hint, () -> revokeEpoch(recovery));
         });
+        checkState.accept(sealedEpoch.state().journal());
         sealDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
         return sealedEpoch;
     }

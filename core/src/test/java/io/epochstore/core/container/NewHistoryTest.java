@@ -129,7 +129,7 @@ class NewHistoryTest {
     void interruptedImportBindsTheNextAttemptToRenewAllIds() {
         runScenario(cluster -> {
             var _ = writeSegment(cluster, cluster.openContainer("original"));
-            var _ = NewHistory.beginImport(HistoryFixture.openStore(cluster), cluster.environment, "import", 0);
+            var _ = NewHistory.beginImport(HistoryFixture.openStore(cluster), cluster.environment, "import", 0, 1);
 
             assertThat(startHistory(cluster, IdRenewal.NONE).segments())
                     .singleElement()

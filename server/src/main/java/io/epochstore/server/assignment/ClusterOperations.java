@@ -4,7 +4,7 @@ import static io.epochstore.server.assignment.VersionMismatchException.checkVers
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
 import com.google.common.collect.Comparators;
-import com.google.common.primitives.Longs;
+import io.epochstore.protocol.v1.peer.AssignmentOrBuilder;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.Member;
@@ -95,10 +95,9 @@ public final class ClusterOperations {
      */
     public void acceptRestore(StoreIdentity storeAttributes, List<Integer> unreachableBuckets, long expectedVersion) {
         coordinator.updateAssignment(coordinator::getView, assignment -> {
-            long version = assignment.getRestoreCount() + 1;
-            checkVersion("the restore count", OptionalLong.of(expectedVersion), version);
+            checkRestoreVersion(assignment, expectedVersion);
             assignment
-                    .setRestoreCount(version)
+                    .setRestoreCount(expectedVersion)
                     .clearAcceptedUnreachableBuckets()
                     .addAllAcceptedUnreachableBuckets(unreachableBuckets);
             if (assignment.hasStoreIdentity()) {
@@ -111,15 +110,14 @@ public final class ClusterOperations {
             }
             assignment
                     .getContainersBuilderList()
-                    .forEach(entry -> entry.setLastDiscardedEpoch(Longs.max(
-                                    entry.getLastDiscardedEpoch(),
-                                    entry.getEpoch(),
-                                    entry.getHint().getEpoch()))
-                            .clearEpoch()
-                            .clearServing()
-                            .clearTarget()
-                            .clearHint());
+                    .forEach(entry ->
+                            entry.clearEpoch().clearServing().clearTarget().clearHint());
         });
+    }
+
+    /** Throws {@link VersionMismatchException} unless {@code expectedVersion} is the next restore count. */
+    public static void checkRestoreVersion(AssignmentOrBuilder assignment, long expectedVersion) {
+        checkVersion("the restore count", OptionalLong.of(expectedVersion), assignment.getRestoreCount() + 1);
     }
 
     /** Records that the acceptance that led to {@code restoreCount} covers no further restore of bucket {@code index}. */

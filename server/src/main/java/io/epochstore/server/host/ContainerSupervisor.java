@@ -9,7 +9,6 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.HandoffOffer;
-import io.epochstore.core.api.ListedEpoch;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -55,6 +54,7 @@ final class ContainerSupervisor {
     private volatile @Nullable ContainerInstance instance;
     private volatile @Nullable EpochPosition claimedPosition;
     private volatile @Nullable RequestException openFailure;
+    private volatile boolean importing;
 
     // Guarded by this.
     private boolean running;
@@ -122,6 +122,7 @@ final class ContainerSupervisor {
                 .isPresent();
         return (opening || roles.getRole() == Role.OWNER)
                 && !isDamaged()
+                && !importing
                 && (failure == null || failure.getReason() != ErrorReason.DATA_CORRUPTED);
     }
 
@@ -311,7 +312,7 @@ final class ContainerSupervisor {
         ContainerStatus status = scheduler.await(
                 grant.isPresent()
                         ? container.acceptHandoff(grant.get())
-                        : container.open(addListedEpoch(container, hint)));
+                        : container.open(prepareStore(container, hint)));
         long durationMillis = stopwatch.elapsed().toMillis();
         openFailure = null;
         getInstance().ifPresent(current -> claimedPosition = current.toPosition(status.hint()));
@@ -337,20 +338,23 @@ final class ContainerSupervisor {
     }
 
     /** Without evidence, the store may have been restored, and only a listing shows whether its buckets differ in age. */
-    private TakeoverHint addListedEpoch(Container container, TakeoverHint hint) {
+    private TakeoverHint prepareStore(Container container, TakeoverHint hint) {
         if (hint.isEvidence()) {
             return hint;
         }
-        CompletableFuture<ListedEpoch> listing =
-                context.factory().listHighestEpoch(containerId, /* restoreAccepted= */ getRestoreCount() > 0);
-        Futures.addListener(container.getTermination(), () -> listing.cancel(false));
-        ListedEpoch listed = scheduler.await(listing);
-        // The last owner may have renewed its epoch without a report.
-        long discardedEpoch = listed.restoreAccepted()
-                ? context.coordinator().getView().getContainer(containerId).getLastDiscardedEpoch()
-                : 0;
-        long lastEpoch = Math.max(listed.epoch(), discardedEpoch == 0 ? 0 : discardedEpoch + 1);
-        return hint.withListedEpoch(new ListedEpoch(lastEpoch, listed.restoreAccepted()));
+        try {
+            var _ = awaitUnlessTerminated(
+                    container, context.factory().importIfAccepted(containerId, () -> importing = true));
+        } finally {
+            importing = false;
+        }
+        return hint.withListedEpoch(awaitUnlessTerminated(
+                container, context.factory().listHighestEpoch(containerId, /* restoreAccepted= */ false)));
+    }
+
+    private <T> T awaitUnlessTerminated(Container container, CompletableFuture<T> step) {
+        Futures.addListener(container.getTermination(), () -> step.cancel(false));
+        return scheduler.await(step);
     }
 
     private void recordOpenFailure(Throwable cause) {

@@ -165,8 +165,9 @@ final class CopyCheck {
                 throw newCopyError("it lacks the epoch record " + key);
             }
         });
-        if (!epochKeys.isEmpty() && context.ownership().hasMovedSinceFormat()) {
-            throw newCopyError("it is not where it was formatted, and nodes of format 1 have left no evidence");
+        if (!epochKeys.isEmpty() && !context.ownership().isWhereFormatted()) {
+            throw newCopyError(
+                    "it is not where it was formatted, or that endpoint does not answer, and nodes of format 1 have left no evidence");
         }
     }
 

@@ -4,6 +4,7 @@ import io.epochstore.core.bucket.BucketOwnershipException;
 import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.core.bucket.RestoreFindings;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.ImportRecords;
 import io.epochstore.core.format.layout.IncompatibleStoreException;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -11,6 +12,7 @@ import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.StoreIdentity;
 import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
 import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
 import io.epochstore.runtime.Backoff;
@@ -59,6 +61,9 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
     private final Map<Integer, String> bucketConflicts = new ConcurrentSkipListMap<>();
 
     private volatile Optional<String> conflict = Optional.empty();
+
+    /** Whether this node waits for another ensemble to release the store. */
+    private volatile boolean isStoreRefused;
 
     /** Each of the format {@code buckets} makes a single attempt for a call. */
     public IdentityGuard(
@@ -141,13 +146,21 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
                         .build());
     }
 
-    /** Accepts the present content of this node's store as the cluster's data. Blocks. */
+    /** Accepts the present content of this node's store as a copy, from which each container starts a history. Blocks. */
     public void acceptRestore(long expectedVersion) {
         var operations = new ClusterOperations(context.coordinator());
         context.directory().loadRecord();
         RestoreFindings findings = context.directory().findRestores();
-        operations.acceptRestore(
-                copyCheck.establishAttributes(context.readFreshView()), findings.unreachable(), expectedVersion);
+        ClusterView view = context.readFreshView();
+        ClusterOperations.checkRestoreVersion(view.assignment(), expectedVersion);
+        if (isStoreRefused) {
+            throw new IdentityConflictException(conflict.orElse("another cluster uses the store"));
+        }
+        StoreIdentity attributes = copyCheck.establishAttributes(view);
+        // A container that has lost its evidence finds this record, and is imported before it opens.
+        new ImportRecords(context.createStripedStore(), context.clusterId())
+                .append(context.environment().random().nextLong(1, Long.MAX_VALUE));
+        operations.acceptRestore(attributes, findings.unreachable(), expectedVersion);
         var _ = context.ownership().recordAcceptance(context.directory().getRecord());
         findings.restored().forEach(context.directory()::acceptRestoredBucket);
         operations.awaitReopening();
@@ -184,7 +197,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
             if (!joinCheck.tryJoin()) {
                 return false;
             }
-            if (!arbiter.tryAcquireStore(addedBucketArbiters::acquireBuckets)) {
+            if (!tryAcquireStore()) {
                 // The first controller then knows which nodes to expect, and need not wait for further ones.
                 context.coordinator().enableRegistration();
                 return false;
@@ -202,6 +215,19 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
             LOG.debug("The verification of the store waits for ZooKeeper", exception);
         }
         return false;
+    }
+
+    private boolean tryAcquireStore() {
+        try {
+            boolean acquired = arbiter.tryAcquireStore(addedBucketArbiters::acquireBuckets);
+            if (acquired) {
+                isStoreRefused = false;
+            }
+            return acquired;
+        } catch (IdentityConflictException refusal) {
+            isStoreRefused = true;
+            throw refusal;
+        }
     }
 
     /** A node that started while this one had no session and gave no answer has become the founder. */

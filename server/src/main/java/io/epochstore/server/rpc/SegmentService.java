@@ -318,7 +318,14 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     }
 
     private static SegmentDescription toDescription(SegmentInfo segment) {
-        return SegmentDescription.newBuilder()
+        SegmentDescription.Builder description = SegmentDescription.newBuilder();
+        segment.fork()
+                .ifPresent(fork -> description
+                        .getForkBuilder()
+                        .setPreviousSegmentId(fork.previousId())
+                        .setLength(fork.length())
+                        .setLastCommitTimeMillis(fork.lastCommitTimeMillis()));
+        return description
                 .setSegmentId(segment.segmentId())
                 .setName(segment.name())
                 .setStartOffset(segment.startOffset())

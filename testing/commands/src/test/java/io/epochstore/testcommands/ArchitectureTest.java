@@ -34,6 +34,7 @@ class ArchitectureTest {
             List.of("write.command", "read.query", "read.tail", "maintenance.job"),
             List.of("maintenance.compaction", "maintenance.gc"),
             List.of("maintenance.retention", "maintenance.audit", "tools.inspect"),
+            List.of("history"),
             List.of("container", "tools.fsck"),
             List.of("tools.repair"));
 

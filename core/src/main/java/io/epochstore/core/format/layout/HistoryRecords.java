@@ -20,8 +20,9 @@ public final class HistoryRecords {
      * @param firstEpoch has no record while the attempt is unfinished, and a terminal one if another attempt has replaced it
      * @param endedEpoch the last epoch that had a state before the attempt, or 0
      * @param renewsAllIds whether the container is a copy, so that every segment needs a new id
+     * @param importId the {@linkplain ImportRecords accepted restore} that the attempt imports, or 0
      */
-    public record Start(long firstEpoch, long endedEpoch, boolean renewsAllIds) {}
+    public record Start(long firstEpoch, long endedEpoch, boolean renewsAllIds, long importId) {}
 
     public HistoryRecords(ContainerStore store) {
         this.store = store;
@@ -55,7 +56,8 @@ public final class HistoryRecords {
         BinaryWriter body = new BinaryWriter()
                 .writeVarLong(start.firstEpoch())
                 .writeVarLong(start.endedEpoch())
-                .writeBoolean(start.renewsAllIds());
+                .writeBoolean(start.renewsAllIds())
+                .writeVarLong(start.importId());
         int highestNumber = records.findHighestListedNumber();
         for (int number = 1; ; number++) {
             if (number > highestNumber || !store.objects().exists(records.formatKey(number))) {
@@ -71,7 +73,8 @@ public final class HistoryRecords {
         try {
             return store.rereadOnFailure(() -> records.readBody(records.formatKey(number))
                     .map(body -> {
-                        var start = new Start(body.readVarLong(), body.readVarLong(), body.readBoolean());
+                        var start = new Start(
+                                body.readVarLong(), body.readVarLong(), body.readBoolean(), body.readVarLong());
                         var _ = TaggedFields.readFrom(body);
                         return start;
                     }));

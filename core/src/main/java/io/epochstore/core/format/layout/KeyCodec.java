@@ -116,7 +116,8 @@ final class KeyCodec {
                     BUCKET_RECORD,
                     BUCKET_IDENTITY,
                     OWNER,
-                    HISTORY -> throw reader.newCorruption("kind " + kind + " has no chunk key");
+                    HISTORY,
+                    IMPORT -> throw reader.newCorruption("kind " + kind + " has no chunk key");
         };
     }
 }

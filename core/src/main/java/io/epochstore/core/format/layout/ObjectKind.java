@@ -22,7 +22,8 @@ public enum ObjectKind {
     BACKUP_CATALOG(17),
     BACKUP_MANIFEST(18),
     RESTORE_INTENT(19),
-    HISTORY(20);
+    HISTORY(20),
+    IMPORT(21);
 
     private final int code;
 

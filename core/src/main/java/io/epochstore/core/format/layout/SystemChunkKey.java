@@ -33,7 +33,8 @@ public sealed interface SystemChunkKey extends ChunkKey
                     BUCKET_RECORD,
                     BUCKET_IDENTITY,
                     OWNER,
-                    HISTORY -> throw new IllegalArgumentException("kind " + kind + " is not a system segment");
+                    HISTORY,
+                    IMPORT -> throw new IllegalArgumentException("kind " + kind + " is not a system segment");
         };
     }
 

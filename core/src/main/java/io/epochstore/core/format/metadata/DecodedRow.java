@@ -45,7 +45,7 @@ public record DecodedRow(
             case AUDIT_STATE, ATTRIBUTE_EXPIRIES, PENDING_MARKS, RETENTION_QUEUE -> row.getValue();
             case SEGMENTS -> codec.decodeSegment(row);
             case HISTORIES -> HistoryRow.decode(codec, row);
-            case FORK_LENGTHS -> codec.decodeNumber(row);
+            case FORK_LENGTHS -> ForkRow.decode(codec, row);
             case SEGMENT_PROGRESS -> codec.decodeProgress(row);
             case WRITERS -> codec.decodeWriter(row);
             case ATTRIBUTES -> AttributeTables.decodeAttribute(codec, row);

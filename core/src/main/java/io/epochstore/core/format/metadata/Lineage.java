@@ -3,6 +3,7 @@ package io.epochstore.core.format.metadata;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
+import io.epochstore.core.api.SegmentFork;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EpochKey;
@@ -127,11 +128,34 @@ public final class Lineage {
     }
 
     public long toPublicId(long storedId) {
+        return storedId + histories.get(findDefiningIndex(storedId)).row.getIdShift();
+    }
+
+    /** Returns the latest renewal of the segment's id. Blocks, unless there has been none. */
+    public Optional<SegmentFork> findLatestFork(long storedId, MetadataView tables) {
+        int index = findDefiningIndex(storedId);
+        HistoryRow history = histories.get(index).row;
+        if (storedId / Format.MAX_CONTAINERS >= history.firstSerial()) {
+            return Optional.empty();
+        }
+        // Only the histories after the last complete renewal have their renewed ids in memory.
+        HistoryRow previous = histories.subList(0, index).reversed().stream()
+                .filter(earlier -> earlier.definesId(storedId)
+                        || tables.getFork(earlier.row.firstEpoch(), storedId).isPresent())
+                .findFirst()
+                .orElseThrow()
+                .row;
+        return tables.getFork(history.firstEpoch(), storedId)
+                .map(fork ->
+                        new SegmentFork(storedId + previous.getIdShift(), fork.length(), fork.lastCommitTimeMillis()));
+    }
+
+    private int findDefiningIndex(long storedId) {
         int index = histories.size() - 1;
         while (!histories.get(index).definesId(storedId)) {
             index--;
         }
-        return storedId + histories.get(index).row.getIdShift();
+        return index;
     }
 
     /** Returns {@link #NO_SEGMENT_ID} unless {@code publicId} is the current id of its stored id. That segment need not exist. */
@@ -153,8 +177,8 @@ public final class Lineage {
             return Optional.empty();
         }
         OptionalLong length = later.stream()
-                .flatMap(history -> tables.getForkLength(history.row.firstEpoch(), storedId).stream())
-                .mapToLong(Long::longValue)
+                .flatMap(history -> tables.getFork(history.row.firstEpoch(), storedId).stream())
+                .mapToLong(ForkRow::length)
                 .min();
         return length.isPresent() ? Optional.of(new Fork(storedId, length.getAsLong())) : Optional.empty();
     }

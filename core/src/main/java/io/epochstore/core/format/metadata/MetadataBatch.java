@@ -48,8 +48,8 @@ public final class MetadataBatch extends MetadataView {
         changes.put(history.encode());
     }
 
-    public void putForkLength(long firstEpoch, long segmentId, long length) {
-        changes.put(RowCodec.encodeNumber(Table.FORK_LENGTHS.encodeKey(firstEpoch, segmentId), length));
+    public void putFork(ForkRow fork) {
+        changes.put(fork.encode());
     }
 
     /** Records that commit times from {@code startMillis} on may be early. This can lower the start of an open interval. */

@@ -118,8 +118,8 @@ public sealed class MetadataView permits MetadataBatch {
     }
 
     /** Returns the length at which the history of {@code firstEpoch} has renewed the segment's id, if it has. */
-    public Optional<Long> getForkLength(long firstEpoch, long segmentId) {
-        return rows.get(Table.FORK_LENGTHS.encodeKey(firstEpoch, segmentId)).map(codec::decodeNumber);
+    public Optional<ForkRow> getFork(long firstEpoch, long segmentId) {
+        return rows.get(Table.FORK_LENGTHS.encodeKey(firstEpoch, segmentId)).map(row -> ForkRow.decode(codec, row));
     }
 
     /** Returns the audit's cursor and schedule, in the audit's own encoding. */

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkNotNull;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.AttributeScan;
@@ -15,6 +16,7 @@ import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.OffsetRange;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.read.range.SegmentReader;
 import io.epochstore.core.read.range.SegmentReaders;
 import io.epochstore.core.state.epoch.EpochContext;
@@ -32,6 +34,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -179,6 +182,25 @@ public final class SegmentQueries {
             reader.prefetch();
             return new SegmentRangeRead(context, readers, segment.toInfo(), endOffset, reader);
         };
+    }
+
+    /** Returns the error for each of {@code publicIds}, which name no segment. */
+    public Map<Long, ContainerException> explainAbsences(List<Long> publicIds, Lineage lineage, NameScope scope) {
+        return readLinearizably(
+                snapshot -> Maps.toMap(publicIds, new ForkQueries(snapshot, lineage, scope)::explainAbsence));
+    }
+
+    /** A fork never changes, so this needs no confirmation of ownership. */
+    public Optional<Lineage.Fork> findFork(long publicId, Lineage lineage) {
+        return state.read(snapshot -> lineage.findFork(publicId, snapshot.tables()));
+    }
+
+    /** Returns {@code info}, which has a stored id, with its public id and its fork. */
+    public SegmentInfo toPublicInfo(SegmentInfo info, Lineage lineage) {
+        return lineage.isRoot()
+                ? info
+                : info.withSegmentId(lineage.toPublicId(info.segmentId()))
+                        .withFork(state.read(snapshot -> lineage.findLatestFork(info.segmentId(), snapshot.tables())));
     }
 
     private <T> T readLinearizably(Function<Snapshot, T> query) {

@@ -103,7 +103,7 @@ final class SurvivingRows {
                 entry.streamValues().limit(1).map(codec::decodeQuarantine).forEach(quarantine::add);
             case PINS, PINNED_KEYS -> {} // A backup that loses its pin fails, and the audit finds the keys.
             case PENDING_MARKS, EXTENTS, DAMAGED_EXTENTS -> {} // The rebuild of the extents replaces these.
-            case ATTRIBUTES, ATTRIBUTE_EXPIRIES ->
+            case ATTRIBUTES, ATTRIBUTE_EXPIRIES, HISTORIES, FORK_LENGTHS ->
                 entry.streamPublished()
                         .limit(1)
                         .filter(row -> !row.isTombstone())

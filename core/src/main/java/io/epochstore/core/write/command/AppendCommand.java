@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,11 @@ public final class AppendCommand extends Command<AppendResults> {
                     ErrorCode.CHECKSUM_MISMATCH,
                     "payload has CRC32C %08x; the request states %08x".formatted(crc32c, appends.getCrc32c(index)));
         }
+    }
+
+    @Override
+    void replaceSegmentIds(LongUnaryOperator replace) {
+        appends.replaceSegmentIds(replace);
     }
 
     @Override

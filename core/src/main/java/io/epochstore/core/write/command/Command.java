@@ -3,7 +3,9 @@ package io.epochstore.core.write.command;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.write.commit.PendingRequest;
+import java.util.function.LongUnaryOperator;
 
 /** One mutation request. All its operations go into one log chunk. */
 public abstract sealed class Command<T> extends PendingRequest<T>
@@ -14,11 +16,27 @@ public abstract sealed class Command<T> extends PendingRequest<T>
                 SegmentCommand,
                 UpdateAttributesCommand {
     private NameScope scope = NameScope.ALL;
+    private boolean hasPublicIds;
 
     /** Restricts the command to the segments in {@code scope}. Call it before {@link #admit}. */
     public final void setScope(NameScope scope) {
         this.scope = scope;
     }
+
+    /** States that the command has public segment ids. Call it before {@link #admit}. */
+    public final void markPublicIds() {
+        hasPublicIds = true;
+    }
+
+    /** Replaces public segment ids by stored ones, at the first call. */
+    public final void resolveSegmentIds(Lineage lineage) {
+        if (hasPublicIds && !lineage.isRoot()) {
+            replaceSegmentIds(lineage::toStoredId);
+        }
+        hasPublicIds = false;
+    }
+
+    abstract void replaceSegmentIds(LongUnaryOperator replace);
 
     final NameScope getScope() {
         return scope;
@@ -40,7 +58,6 @@ public abstract sealed class Command<T> extends PendingRequest<T>
     }
 
     static <V> Outcome<V> toFailure(ContainerException rejection) {
-        return new Outcome.Failure<>(
-                rejection.getCode(), String.valueOf(rejection.getMessage()), rejection.getOffset());
+        return Outcome.Failure.of(rejection);
     }
 }

@@ -5,6 +5,7 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.write.commit.Charges;
 import java.util.OptionalLong;
+import java.util.function.LongUnaryOperator;
 
 /** Creates a segment. */
 public final class CreateCommand extends Command<SegmentInfo> {
@@ -26,6 +27,9 @@ public final class CreateCommand extends Command<SegmentInfo> {
         Rejections.checkAccess(name, getScope());
         return Charges.CALL_BYTES;
     }
+
+    @Override
+    void replaceSegmentIds(LongUnaryOperator replace) {}
 
     @Override
     void pinRows(CachedRows rows, long serial) {

@@ -12,10 +12,11 @@ import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.write.commit.Charges;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /** Starts a new generation of each writer of a batch. */
 public final class OpenWritersCommand extends Command<List<Outcome<OpenedWriter>>> {
-    private final List<WriterOpening> openings;
+    private List<WriterOpening> openings;
     private final long openToken;
 
     public OpenWritersCommand(List<WriterOpening> openings, long openToken) {
@@ -27,6 +28,14 @@ public final class OpenWritersCommand extends Command<List<Outcome<OpenedWriter>
     protected long validate() {
         Rejections.checkAtMost("batch item count", openings.size(), Limits.MAX_BATCH_ITEMS);
         return Charges.computeForOpenings(openings.size());
+    }
+
+    @Override
+    void replaceSegmentIds(LongUnaryOperator replace) {
+        openings = openings.stream()
+                .map(opening ->
+                        opening.withSegmentId(replace.applyAsLong(opening.key().segmentId())))
+                .toList();
     }
 
     @Override

@@ -2,10 +2,11 @@ package io.epochstore.core.write.command;
 
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.write.commit.Charges;
+import java.util.function.LongUnaryOperator;
 
 /** Deletes the row of a writer whose id will never be opened again. Its result is whether the row existed. */
 public final class RemoveWriterCommand extends Command<Boolean> {
-    private final WriterKey key;
+    private WriterKey key;
     private final long generation;
 
     public RemoveWriterCommand(WriterKey key, long generation) {
@@ -16,6 +17,11 @@ public final class RemoveWriterCommand extends Command<Boolean> {
     @Override
     protected long validate() {
         return Charges.CALL_BYTES;
+    }
+
+    @Override
+    void replaceSegmentIds(LongUnaryOperator replace) {
+        key = key.withSegmentId(replace.applyAsLong(key.segmentId()));
     }
 
     @Override

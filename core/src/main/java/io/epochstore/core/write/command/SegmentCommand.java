@@ -10,12 +10,13 @@ import io.epochstore.core.write.commit.Charges;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 
 /** Changes one existing segment. A seal or truncation that is already in effect succeeds without a log operation. */
 public final class SegmentCommand extends Command<SegmentInfo> {
     private static final long ANY_EPOCH = 0;
 
-    private final long segmentId;
+    private long segmentId;
     private final long requiredEpoch;
     private final Function<SegmentState, Optional<LogOperation>> planOperation;
 
@@ -33,8 +34,9 @@ public final class SegmentCommand extends Command<SegmentInfo> {
     public static SegmentCommand forSeal(long segmentId) {
         return new SegmentCommand(
                 segmentId,
-                segment ->
-                        segment.isSealed() ? Optional.empty() : Optional.of(new LogOperation.SealSegment(segmentId)));
+                segment -> segment.isSealed()
+                        ? Optional.empty()
+                        : Optional.of(new LogOperation.SealSegment(segment.getId())));
     }
 
     public static SegmentCommand forTruncate(long segmentId, long offset) {
@@ -64,7 +66,7 @@ public final class SegmentCommand extends Command<SegmentInfo> {
 
     public static SegmentCommand forDelete(long segmentId) {
         return new SegmentCommand(
-                segmentId, segment -> Optional.of(new LogOperation.DeleteSegment(segmentId, segment.getName())));
+                segmentId, segment -> Optional.of(new LogOperation.DeleteSegment(segment.getId(), segment.getName())));
     }
 
     /** An unchanged policy is logged too, because only a new version refuses the delayed copies of earlier requests. */
@@ -94,6 +96,11 @@ public final class SegmentCommand extends Command<SegmentInfo> {
     @Override
     protected long validate() {
         return Charges.CALL_BYTES;
+    }
+
+    @Override
+    void replaceSegmentIds(LongUnaryOperator replace) {
+        segmentId = replace.applyAsLong(segmentId);
     }
 
     @Override

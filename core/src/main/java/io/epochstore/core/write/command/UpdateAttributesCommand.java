@@ -6,10 +6,11 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.write.commit.Charges;
+import java.util.function.LongUnaryOperator;
 
 /** Updates the attributes of one segment, without an append. */
 public final class UpdateAttributesCommand extends Command<SegmentInfo> {
-    private final long segmentId;
+    private long segmentId;
     private final AppendMetadata metadata;
 
     public UpdateAttributesCommand(long segmentId, AttributeUpdate update) {
@@ -20,6 +21,11 @@ public final class UpdateAttributesCommand extends Command<SegmentInfo> {
     @Override
     protected long validate() {
         return Charges.CALL_BYTES + AttributeMachine.validateMetadata(metadata, /* hasAppend= */ false);
+    }
+
+    @Override
+    void replaceSegmentIds(LongUnaryOperator replace) {
+        segmentId = replace.applyAsLong(segmentId);
     }
 
     @Override

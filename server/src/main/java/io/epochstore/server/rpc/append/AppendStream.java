@@ -190,10 +190,7 @@ final class AppendStream {
         List<@Nullable ErrorDetail> errors = new ArrayList<>(results.getCount());
         for (int index = 0; index < results.getCount(); index++) {
             Outcome.Failure<Long> failure = results.getFailure(index);
-            errors.add(
-                    failure == null
-                            ? null
-                            : router.toError(containerId, failure.code(), failure.message(), failure.offset()));
+            errors.add(failure == null ? null : router.toError(containerId, failure.toException()));
         }
         return Collections.unmodifiableList(errors);
     }

@@ -3,6 +3,7 @@ package io.epochstore.server.rpc.append;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
+import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
@@ -74,9 +75,9 @@ public final class OpenWriterCall {
     private void refuseItems(int containerId, List<Integer> itemIndexes) {
         ErrorDetail error = router.toError(
                 containerId,
-                ErrorCode.OVERLOADED,
-                "OpenWriter calls that span containers hold their share of the calls budget",
-                0);
+                new ContainerException(
+                        ErrorCode.OVERLOADED,
+                        "OpenWriter calls that span containers hold their share of the calls budget"));
         addReplies(itemIndexes, _ -> OpenWriterReply.newBuilder().setError(error));
     }
 
@@ -105,7 +106,7 @@ public final class OpenWriterCall {
                         .setDigest(writer.digest().value())
                         .setDigestAppendCount(writer.digest().appendCount());
             case Outcome.Failure<OpenedWriter> failure ->
-                reply.setError(router.toError(containerId, failure.code(), failure.message(), failure.offset()));
+                reply.setError(router.toError(containerId, failure.toException()));
         };
     }
 

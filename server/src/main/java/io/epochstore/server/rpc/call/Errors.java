@@ -20,7 +20,10 @@ public final class Errors {
     public static ErrorDetail toError(Throwable failure) {
         String message = String.valueOf(failure.getMessage());
         return switch (failure) {
-            case ContainerException exception -> toError(exception.getCode(), message, exception.getOffset());
+            case ContainerException exception ->
+                toError(exception.getCode(), message, exception.getOffset()).toBuilder()
+                        .setNewSegmentId(exception.getNewSegmentId())
+                        .build();
             case RequestException exception -> createError(exception.getReason(), message);
             case VersionMismatchException mismatch ->
                 toError(ErrorCode.VERSION_MISMATCH, message, mismatch.getCurrentVersion());
@@ -32,7 +35,7 @@ public final class Errors {
         };
     }
 
-    static ErrorDetail toError(ErrorCode code, String message, long offset) {
+    private static ErrorDetail toError(ErrorCode code, String message, long offset) {
         ErrorDetail.Builder error = createError(toReason(code), message).toBuilder();
         return (code == ErrorCode.VERSION_MISMATCH ? error.setCurrentVersion(offset) : error.setOffset(offset)).build();
     }
@@ -50,6 +53,7 @@ public final class Errors {
             case APPEND_TOO_LARGE -> ErrorReason.APPEND_TOO_LARGE;
             case CHECKSUM_MISMATCH -> ErrorReason.CHECKSUM_MISMATCH;
             case SEGMENT_NOT_FOUND -> ErrorReason.SEGMENT_NOT_FOUND;
+            case HISTORY_DIVERGED -> ErrorReason.HISTORY_DIVERGED;
             case SEGMENT_EXISTS -> ErrorReason.SEGMENT_EXISTS;
             case SEGMENT_SEALED -> ErrorReason.SEGMENT_SEALED;
             case SEGMENT_SUSPENDED -> ErrorReason.SEGMENT_SUSPENDED;

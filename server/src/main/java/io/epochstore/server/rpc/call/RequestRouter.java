@@ -1,7 +1,6 @@
 package io.epochstore.server.rpc.call;
 
 import io.epochstore.core.api.Container;
-import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorDetail;
@@ -76,10 +75,6 @@ public final class RequestRouter {
 
     public ErrorDetail toError(int containerId, Throwable failure) {
         return addRedirect(containerId, countError(Errors.toError(failure)));
-    }
-
-    public ErrorDetail toError(int containerId, ErrorCode code, String message, long offset) {
-        return addRedirect(containerId, countError(Errors.toError(code, message, offset)));
     }
 
     private ErrorDetail countError(ErrorDetail error) {
