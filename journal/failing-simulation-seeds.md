@@ -21,9 +21,9 @@ A later search of 4,750 seeds had two failures, and neither the event limit nor 
 In one more seed, a container stayed `DAMAGED`, and rightly. The injector had removed a whole epoch, and the delayed PUT of a contender that had lost the claim then created
 the record. Since the change in the first table, the simulated operator no longer replaced that record. It does so again, and still keeps a seal in slot 1. No invariant changed.
 
-At 1acd9e17, 5,500 seeds with one log bucket had 151,666 takeovers, and 5,500 with three had 155,508. One seed of each failed, and neither was traced.
+At 1acd9e17, 5,500 seeds with one log bucket had 151,666 takeovers, and 5,500 with three had 155,508. One seed of each failed. The second is not traced.
 
 | Seed | Log buckets | Failure |
 |---|---:|---|
-| 1903182 | 1 | `fsck` reported journal slot 2 of an epoch as missing, because of an unreferenced table chunk of that epoch |
+| 1903182 | 1 | `fsck` reported journal slot 2 of an epoch as missing, because of an unreferenced table chunk of that epoch. It was right: a replay at that commit shows that the injector had removed `c0/E9/journal/O2`, the last record, after the owner had uploaded the chunk of its intent. The checker expected a report only if the next slot proves the loss. It now also accepts one for exactly the key that the injector removed, restores that record in its copy, and checks again. |
 | 3904235 | 3 | An append got a retryable error for a corrupt epoch record 12.7 s after that fault, against a limit of 10 s |

@@ -12,6 +12,7 @@ import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.assignment.CuratorSession;
 import io.epochstore.server.listener.ExtensionProtocol;
 import io.epochstore.server.listener.RpcServer;
+import io.epochstore.server.memory.HeapMonitor;
 import io.epochstore.server.monitoring.HttpListener;
 import io.epochstore.server.monitoring.MonitoringEndpoints;
 import io.epochstore.server.rpc.NettyPeerChannelFactory;
@@ -41,6 +42,7 @@ public final class Node implements AutoCloseable {
     private final MonitoringEndpoints monitoring;
     private final Member self;
     private final NodeAssembly assembly;
+    private final HeapMonitor heapMonitor;
     private final Optional<ExtensionProtocol> extension;
     private final CompletableFuture<Void> warmUp;
 
@@ -79,6 +81,7 @@ public final class Node implements AutoCloseable {
         this.assembly = new NodeAssembly(
                 self, httpListener.getUrl(self.getClientAddress()), cluster, config.containerConfig(), platform);
         assembly.getClientActivity().setCredentials(config.security().summarizeCredentials());
+        this.heapMonitor = new HeapMonitor(assembly.getBlockCache()::resizeBlocks);
         this.monitoring = new MonitoringEndpoints(assembly.createMonitoredNode(eventLoops), registry);
         this.extension = ServiceLoader.load(ExtensionProvider.class)
                 .findFirst()
@@ -161,6 +164,7 @@ public final class Node implements AutoCloseable {
         closed = true;
         assembly.stopServing();
         agentThread.shutdownNow();
+        heapMonitor.close();
         server.close();
         extension.ifPresent(ExtensionProtocol::close);
         httpListener.close();

@@ -5,6 +5,7 @@ import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.RetentionPause;
+import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.witness.NodeWitness;
 import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Heartbeat;
@@ -66,6 +67,7 @@ public final class NodeAssembly {
 
     private final String clusterId;
     private final StoreMonitor storeMonitor;
+    private final BlockCache blockCache;
     private final NodeWitness witness;
     private final PeerClient peerClient;
     private final AdminService adminService;
@@ -95,6 +97,7 @@ public final class NodeAssembly {
         new WitnessMetrics(witness).bindTo(registry);
         var containers = new ContainerRuntime(
                 environment, storeMonitor.getBuckets(), witness, allocator, cluster, self.getNodeId(), config);
+        this.blockCache = containers.getBlockCache();
         this.retentionPause =
                 new RetentionPauseReplicator(coordinator, storeMonitor.getStore(), cluster.clusterId(), environment);
         this.peerClient = new PeerClient(platform.peerChannels(), clusterId);
@@ -157,6 +160,10 @@ public final class NodeAssembly {
                 platform.agentEnvironment());
         routingTable.addListener(routingService::publishUpdate);
         host.addStateListener(agent::requestHeartbeat);
+    }
+
+    BlockCache getBlockCache() {
+        return blockCache;
     }
 
     public List<BindableService> getServices() {

@@ -10,6 +10,8 @@ import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.layout.UnreadableRangeException;
+import io.epochstore.core.format.metadata.KnownDamageRow;
 import io.epochstore.core.format.table.TableChunkDecoder;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
@@ -23,7 +25,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
-/** Reads the objects of the {@link DamageRegistry} again, and removes those that are readable or no longer referenced. */
+/**
+ * Reads the objects of the {@link DamageRegistry} again, and removes those that are readable or no longer referenced. It starts
+ * with the objects that earlier owners recorded.
+ */
 final class DamageMonitor {
     private static final Duration INTERVAL = Duration.ofSeconds(2);
 
@@ -34,11 +39,14 @@ final class DamageMonitor {
     private final ContainerStore store;
     private final DamageRegistry damage;
     private final ExtentReader extents;
+    private final DamageRecorder recorder;
+    private boolean hasInheritedDamage;
 
     DamageMonitor(MaintenanceContext context) {
         this.context = context;
         store = context.store();
         damage = context.damage();
+        recorder = new DamageRecorder(context);
         extents = new ExtentReader(store, context.getScheduler());
     }
 
@@ -47,7 +55,13 @@ final class DamageMonitor {
     }
 
     private Duration runPass() {
-        context.getScheduler().await(damage.whenDamaged());
+        // The table that holds the rows may itself be damaged, and is then in the registry.
+        hasInheritedDamage =
+                hasInheritedDamage || tryRead(() -> recorder.loadRows().forEach(this::inheritDamage));
+        if (!recorder.hasStoredRows()) {
+            context.getScheduler().await(damage.whenDamaged());
+        }
+        recordChanges();
         // An idle owner has no other way to notice that a repair has claimed the next epoch.
         tryRead(this::throwIfNextRecordExists);
         List<Damage.DamagedObject> objects = new ArrayList<>(damage.getDamage().objects());
@@ -61,7 +75,40 @@ final class DamageMonitor {
                 break;
             }
         }
+        recordChanges();
         return INTERVAL;
+    }
+
+    private void recordChanges() {
+        if (hasInheritedDamage) {
+            recorder.recordChanges();
+        }
+    }
+
+    /** One failed read suffices, since an earlier owner has repeated it. */
+    private void inheritDamage(KnownDamageRow row) {
+        if (row.key() instanceof TableKey table && isLive(table)) {
+            try {
+                verifyTable(store, table);
+            } catch (CorruptObjectException failure) {
+                damage.addFailure(failure);
+            }
+        }
+        for (Damage.DamagedRange range : row.ranges()) {
+            try {
+                verifyRange(range);
+            } catch (CorruptObjectException failure) {
+                damage.addFailure(
+                        failure.getKey().equals(range.key())
+                                ? UnreadableRangeException.withDefaultRange(
+                                        failure, range.segmentId(), range.startOffset(), range.endOffset())
+                                : failure);
+            }
+        }
+    }
+
+    private boolean isLive(TableKey table) {
+        return getJournal().tables().stream().anyMatch(live -> live.key().equals(table));
     }
 
     /** One GET suffices, since a wrong 404 permits nothing, and the next pass repeats it. */
@@ -75,9 +122,7 @@ final class DamageMonitor {
     private boolean isResolved(ChunkKey key) {
         JournalState journal = getJournal();
         return switch (key) {
-            case TableKey table ->
-                journal.tables().stream().noneMatch(live -> live.key().equals(table))
-                        || tryRead(() -> verifyTable(store, table));
+            case TableKey table -> !isLive(table) || tryRead(() -> verifyTable(store, table));
             case EpochKey epoch -> tryRead(() -> verifyEpochRecord(epoch, journal.epoch()));
             // Its checkpoint decides which ranges remain damaged.
             case LogKey chunk when journal.isLiveLog(chunk) -> false;
@@ -98,6 +143,11 @@ final class DamageMonitor {
     }
 
     private void verifyAndRemoveRange(Damage.DamagedRange range) {
+        verifyRange(range);
+        damage.removeRange(range);
+    }
+
+    private void verifyRange(Damage.DamagedRange range) {
         context.host()
                 .readDurable(version -> version.metadata().findExtent(range.segmentId(), range.startOffset()))
                 .filter(extent -> extent.chunk().format().equals(range.key()))
@@ -113,7 +163,6 @@ final class DamageMonitor {
                     extents.readRange(extent, offset, (int) (lastOffset + 1 - offset))
                             .release();
                 });
-        damage.removeRange(range);
     }
 
     private JournalState getJournal() {

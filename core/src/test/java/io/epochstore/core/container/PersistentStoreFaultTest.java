@@ -545,10 +545,37 @@ class PersistentStoreFaultTest {
                     Container second = cluster.openContainer("b");
                     cluster.sleepMillis(60_000);
 
-                    KnownBug.expectFailure(
-                            "bug-damage-status-is-inexact",
-                            () -> assertThat(second.getStatus().damage().objects())
-                                    .hasSize(1));
+                    assertThat(second.getStatus().damage().objects()).hasSize(1);
+                });
+    }
+
+    @Test
+    void knownDamageOutlastsCrashesUntilTheObjectIsRestored() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container first = cluster.openContainer("a");
+                    Writer writer = storeSegmentChunk(cluster, first, "x");
+                    String key = cluster.findKeys("/segment/").getFirst();
+                    byte[] content = cluster.getObjects().remove(key);
+                    cluster.assertFailure(ErrorCode.DATA_CORRUPTED, startRead(cluster, first, writer));
+                    cluster.sleepMillis(1000);
+                    var expectedRanges = first.getStatus().damage().ranges();
+                    assertThat(expectedRanges).hasSize(1);
+
+                    for (String nodeId : List.of("b", "c")) {
+                        Container successor = cluster.openContainer(nodeId);
+                        cluster.sleepMillis(10_000);
+                        assertThat(successor.getStatus().damage().ranges()).isEqualTo(expectedRanges);
+                    }
+
+                    cluster.getObjects().put(key, content);
+                    Container last = cluster.openContainer("d");
+                    cluster.sleepMillis(10_000);
+                    assertThat(last.getStatus().damage().objects()).isEmpty();
+                    assertThat(cluster.createInspector().getVersion().metadata().scanKnownDamage())
+                            .isEmpty();
                 });
     }
 

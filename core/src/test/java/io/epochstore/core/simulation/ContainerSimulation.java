@@ -22,6 +22,7 @@ import io.epochstore.core.simulation.SimulatedCluster.Node;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
@@ -339,6 +340,15 @@ final class ContainerSimulation {
                 .entrySet()
                 .removeIf(object ->
                         cluster.getBuckets().isRetired(object.getKey()) && !monitor.isPermanent(object.getKey()));
-        return new Fsck(copy, cluster.getClusterRecord(), environment, FsckOptions.FULL).run();
+        while (true) {
+            FsckReport report = new Fsck(copy, cluster.getClusterRecord(), environment, FsckOptions.FULL).run();
+            // A chunk whose intent was in a lost last record proves that loss too.
+            if (report.problems().stream()
+                    .filter(problem -> problem.type() == Problem.Type.MISSING)
+                    .flatMap(problem -> ChunkKey.parse(problem.subject()).stream())
+                    .noneMatch(key -> cluster.getLostObjects().copyLostRecord(key, copy))) {
+                return report;
+            }
+        }
     }
 }

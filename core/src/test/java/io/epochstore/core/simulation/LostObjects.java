@@ -103,6 +103,11 @@ final class LostObjects {
                 .ifPresent(_ -> copy.getObjects().put(key.format(), content)));
     }
 
+    /** Adds to {@code copy} the lost journal record {@code key}, and returns false if no such record was lost. */
+    boolean copyLostRecord(ChunkKey key, InMemoryObjectStore copy) {
+        return records.containsKey(key) && copy.getObjects().putIfAbsent(key.format(), records.get(key)) == null;
+    }
+
     /** Returns the keys of the copied journal records. */
     private Set<JournalKey> copyBlockingObjects(InMemoryObjectStore target) {
         // A delayed PUT can re-create a lost epoch record, whose journal slot 1 is then sealed. That seal must stay.

@@ -32,7 +32,7 @@ public record DecodedRow(
     }
 
     private static List<?> decodeKey(Table table, byte[] key) {
-        return table == Table.SEGMENT_NAMES || table == Table.QUARANTINE
+        return table == Table.SEGMENT_NAMES || table == Table.QUARANTINE || table == Table.KNOWN_DAMAGE
                 ? List.of(Table.decodeText(key))
                 : IntStream.range(0, (key.length - 1) / Long.BYTES)
                         .mapToObj(index -> Table.decodeField(key, index))
@@ -54,6 +54,7 @@ public record DecodedRow(
             case QUARANTINE -> codec.decodeQuarantine(row);
             case PINS -> codec.decodePin(row);
             case PINNED_KEYS -> codec.decodePinnedKey(row);
+            case KNOWN_DAMAGE -> KnownDamageRow.decode(codec, row);
             case EXTENTS -> codec.decodeExtent(row);
             case DAMAGED_EXTENTS -> codec.decodeDamagedExtent(row);
         };

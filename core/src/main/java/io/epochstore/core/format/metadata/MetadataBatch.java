@@ -74,6 +74,14 @@ public final class MetadataBatch extends MetadataView {
         changes.put(RowCodec.encodeNumber(encodeSuspectIntervalKey(endMillis), minStartMillis));
     }
 
+    public void putKnownDamage(KnownDamageRow row) {
+        changes.put(row.encode());
+    }
+
+    public void deleteKnownDamage(ChunkKey key) {
+        changes.delete(KnownDamageRow.encodeKey(key));
+    }
+
     public void putAuditState(byte[] state) {
         changes.put(new Row(Table.AUDIT_STATE.encodeKey(), state.clone()));
     }

@@ -259,6 +259,10 @@ public sealed class MetadataView permits MetadataBatch {
                 .isPresent();
     }
 
+    public Stream<KnownDamageRow> scanKnownDamage() {
+        return scanTable(Table.KNOWN_DAMAGE).map(row -> KnownDamageRow.decode(codec, row));
+    }
+
     /** Scans the extents that reference a log chunk, in log order. */
     public Stream<DamagedExtentRow> scanDamagedExtents() {
         return scanTable(Table.DAMAGED_EXTENTS).map(codec::decodeDamagedExtent);

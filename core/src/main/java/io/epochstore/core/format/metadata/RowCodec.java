@@ -351,6 +351,10 @@ public final class RowCodec {
         return decodeValue(row, value -> PinnedKeyRow.readFrom(row.getKey(), value, containerId));
     }
 
+    int getContainerId() {
+        return containerId;
+    }
+
     <T> T decodeValue(Row row, Function<BinaryReader, T> decoder) {
         var reader = new BinaryReader(sourceName, row.getValue());
         try {

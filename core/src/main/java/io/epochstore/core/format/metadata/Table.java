@@ -36,7 +36,8 @@ public enum Table {
     /** An index of the attributes that expire, by expiry offset. It may list one that has since been replaced or deleted. */
     ATTRIBUTE_EXPIRIES(17),
     PINS(20),
-    PINNED_KEYS(21);
+    PINNED_KEYS(21),
+    KNOWN_DAMAGE(25);
 
     private static final List<Table> ALL = List.of(values());
 

@@ -29,6 +29,7 @@ final class LookupPipeline {
      * @param loads the blocks that may hold {@code key}, newest run first
      * @param newBlockCount how many of them no earlier pending lookup needs
      */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
     private record Lookup(byte[] key, Optional<Row> change, List<CompletableFuture<Window>> loads, int newBlockCount) {}
 
     private final Scheduler scheduler;
@@ -71,7 +72,7 @@ final class LookupPipeline {
                 }
             }
             loads.add(load);
-            newBlockCount += load.equals(lastLoads.set(index, load)) ? 0 : 1;
+            newBlockCount += load == lastLoads.set(index, load) ? 0 : 1;
         }
         if (pending.isEmpty() && loads.size() <= (found.isPresent() ? 1 : 0)) {
             deliverResult(found);

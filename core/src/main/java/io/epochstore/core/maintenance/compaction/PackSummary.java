@@ -55,7 +55,7 @@ record PackSummary(CompactionBacklog backlog, List<PackedSegment> segments, bool
         long unreferencedBytes = 0;
         long oldestCreateTimeMillis = Long.MAX_VALUE;
         for (; iterator.hasNext(); packCount++) {
-            PackRow pack = iterator.next();
+            PackRow pack = requireNonNull(iterator.next());
             long liveBytes = pack.getLiveBytes();
             packedBytes += liveBytes;
             unreferencedBytes += pack.computeUnreferencedBytes();

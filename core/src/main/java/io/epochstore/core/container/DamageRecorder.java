@@ -1,0 +1,63 @@
+package io.epochstore.core.container;
+
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.metadata.KnownDamageRow;
+import io.epochstore.core.maintenance.job.MaintenanceContext;
+import io.epochstore.core.write.checkpoint.Urgency;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps the tables' copy of the damage registry current, for the next owner. Confined to the damage monitor's task. */
+final class DamageRecorder {
+    private final MaintenanceContext context;
+    private Map<ChunkKey, KnownDamageRow> storedRows = new LinkedHashMap<>();
+    private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+
+    DamageRecorder(MaintenanceContext context) {
+        this.context = context;
+    }
+
+    /** Returns the rows of earlier owners, and takes them as stored. Blocks. */
+    List<KnownDamageRow> loadRows() {
+        List<KnownDamageRow> rows = context.host()
+                .readDurable(version -> version.metadata().scanKnownDamage().toList());
+        rows.forEach(row -> storedRows.put(row.key(), row));
+        return rows;
+    }
+
+    boolean hasStoredRows() {
+        return !storedRows.isEmpty();
+    }
+
+    /** Starts to publish the registry's changes. It does not wait, since a publication may need a damaged table. */
+    void recordChanges() {
+        Map<ChunkKey, KnownDamageRow> previous = storedRows;
+        Map<ChunkKey, KnownDamageRow> current = new LinkedHashMap<>();
+        context.damage().getDamage().objects().stream()
+                .flatMap(object -> ChunkKey.parse(object.key()).stream())
+                // A takeover reads the epoch records that it needs, and a retryable failure proves no damage.
+                .filter(key -> !(key instanceof EpochKey))
+                .filter(key -> context.damage()
+                        .findFailure(key)
+                        .filter(CorruptObjectException::isRetryable)
+                        .isEmpty())
+                .forEach(key -> current.put(
+                        key, new KnownDamageRow(key, context.damage().getRanges(key.format()))));
+        if (current.equals(previous) || !lastWrite.isDone()) {
+            return;
+        }
+        storedRows = current;
+        lastWrite = context.submitTransaction(Urgency.IMMEDIATE, transaction -> {
+            previous.keySet().stream()
+                    .filter(key -> !current.containsKey(key))
+                    .forEach(transaction.rows()::deleteKnownDamage);
+            current.values().stream()
+                    .filter(row -> !row.equals(previous.get(row.key())))
+                    .forEach(transaction.rows()::putKnownDamage);
+        });
+    }
+}
