@@ -25,6 +25,9 @@ without a fingerprint also succeeded without a comparison, and now gets `SEQUENC
 | An explicit call | Hold the futures until the replay reaches the last sequence | A caller that joins each append would hang, and the held results have no bound |
 | An older row starts its digest at 0, and counts the appends that it covers | No digest for older writers | A gateway keeps its writer id for years |
 
+The commands resend nothing across processes. Their documented way to continue an upload skipped the segment's length without a comparison, so a changed
+file was spliced onto the old prefix. `segment append --resume` now compares those bytes.
+
 **Cost.** 11 to 15 bytes in a writer's row, and three multiplications for each append. A cached row stays at 64 bytes, because its two sequences now share a word.
 
 **Limits.** A client of version 0.2 still reports `SEQUENCE_EXPIRED` as success. Two payloads with one length and CRC32C are not distinguished, as for any resend.

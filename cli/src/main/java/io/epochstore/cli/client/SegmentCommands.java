@@ -1,5 +1,6 @@
 package io.epochstore.cli.client;
 
+import static java.util.Objects.requireNonNullElse;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -74,6 +75,8 @@ public final class SegmentCommands {
                             description = "Fail unless the input is stored contiguously from this offset.")
                     @Nullable
                     Long expectedOffset,
+            @Option(names = "--resume", description = "Verify that the segment holds a prefix of the input from --expected-offset or 0, and append the rest.")
+                    boolean resume,
             @Mixin ConnectionOptions connection,
             @Mixin ResultPrinter printer)
             throws IOException {
@@ -85,7 +88,11 @@ public final class SegmentCommands {
                 "standard input is closed or is a directory");
         try (InputStream input = standardInput ? System.in : Files.newInputStream(file);
                 EpochstoreClient client = connection.connectClient()) {
-            var appender = new InputAppender(client, name.getInfo(client), expectedOffset);
+            SegmentInfo segment = name.getInfo(client);
+            if (resume) {
+                StoredPrefix.verifyAndSkip(client, segment, requireNonNullElse(expectedOffset, 0L), input);
+            }
+            var appender = new InputAppender(client, segment, resume ? Long.valueOf(segment.length()) : expectedOffset);
             InputAppender.Summary summary;
             try (var _ = new ProgressReporter(command, appender::formatProgress)) {
                 summary = atomic ? appender.appendAtomically(input) : appender.appendStream(input);
