@@ -7,6 +7,7 @@
 - **Earlier attempt.** With the mount option `dirsync`, 4 of 4 runs lost nothing, but no node can check it, and refusing MinIO would leave no tested store.
 - **Fix.** Only the last object was ever lost, because the `fdatasync` of the next PUT commits the file system's journal. On MinIO, each create therefore waits for a second PUT,
   of a new probe object. So does a create that finds its key present, since it may be a retry. The probe objects are deleted 32 at a time.
+- **Replaced.** That PUT [missed other erasure sets](bug-minio-erasure-sets.md).
 - **First attempt.** A retry or hedge that found its key with a GET skipped the second PUT, as another independent model tester showed with one lost response.
 - **Evidence.** The power loss was a SIGKILL and a copy of the loop device's image. With MinIO alone, 6 of 6 runs lost the last of 20 objects, and none of 6 with the second PUT.
   With a node that was killed at the same moment under load, 4 of 5 runs lost acknowledged appends before the fix, and none of 6 after it. Both series include ext4 with `fast_commit`.

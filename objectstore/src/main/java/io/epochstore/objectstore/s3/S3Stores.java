@@ -68,7 +68,7 @@ public final class S3Stores implements AutoCloseable {
         };
         clients = uris.stream().map(clientFactory).toList();
         buckets = clients.stream()
-                .<ObjectStore>map(client -> new MinioWriteBarrier(client, environment))
+                .<ObjectStore>map(client -> new MinioWriteBarrier(client))
                 .toList();
         store = BucketRouter.of(buckets, environment.scheduler());
     }
@@ -79,7 +79,7 @@ public final class S3Stores implements AutoCloseable {
         credentials = parent.credentials;
         clientFactory = parent.clientFactory;
         clients = List.of(client);
-        store = new MinioWriteBarrier(client, environment);
+        store = new MinioWriteBarrier(client);
         buckets = List.of(store);
     }
 

@@ -18,23 +18,24 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** As on MinIO 2025-01-20 and ext4, an object of the test's server survives a power loss once a later one has been created. */
+/** As on MinIO 2025-01-20 and ext4, an object of the test's server survives a power loss after a later write in its erasure set. */
 class MinioWriteBarrierTest {
+    private static final int ERASURE_SET_COUNT = 2;
+
     private final Environment environment = SystemEnvironment.create();
     private final Set<String> storedKeys = ConcurrentHashMap.newKeySet();
     private final Set<String> durableKeys = ConcurrentHashMap.newKeySet();
-    private final CompletableFuture<String> deleteRequest = new CompletableFuture<>();
     private final HttpServer server;
     private final S3Stores stores;
     private volatile String serverName = "MinIO";
-    private volatile boolean failsProbes;
+    private volatile int barrierStatus = 204;
+    private volatile boolean losesNextChunk;
     private volatile boolean failsNextChunk;
 
     MinioWriteBarrierTest() throws IOException {
@@ -57,27 +58,40 @@ class MinioWriteBarrierTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void confirmedObjectSurvivesAPowerLossAndItsBarrierIsDeleted(boolean isAsync) {
-        for (int index = 0; index < MinioWriteBarrier.DELETE_BATCH_SIZE; index++) {
+    void confirmedObjectSurvivesAPowerLossInEveryErasureSet(boolean isAsync) {
+        for (int index = 0; index < 32; index++) {
             assertThat(createObject("chunk" + index, isAsync)).isEqualTo(CreateResult.CREATED);
             assertThat(durableKeys).contains("chunk" + index);
         }
+    }
 
-        assertThat(deleteRequest.join())
-                .contains(storedKeys.stream().filter(ProbeObjects::isProbeKey).toList())
-                .doesNotContain("chunk");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void createFailsIfItsObjectIsLostBeforeTheBarrier(boolean isAsync) {
+        losesNextChunk = true;
+
+        assertThatThrownBy(() -> createObject("chunk", isAsync))
+                .isInstanceOfSatisfying(ObjectStoreException.class, failure -> assertThat(failure.isRetryable()).isTrue());
+    }
+
+    @Test
+    void probeOfStartingProcessNamesTheMissingPermission() {
+        barrierStatus = 403;
+
+        assertThatThrownBy(() -> createObject(new ProbeObjects(stores.getStore(), environment).generateKey(), false))
+                .hasMessageContaining("s3:DeleteObjectTagging");
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void createFailsWithItsBarrierAndTheRetryMakesItDurable(boolean isAsync) {
-        failsProbes = true;
+        barrierStatus = 500;
         assertThatThrownBy(() -> createObject("chunk", isAsync))
                 .isInstanceOfSatisfying(
                         ObjectStoreException.class,
                         failure -> assertThat(failure.isRetryable()).isTrue());
 
-        failsProbes = false;
+        barrierStatus = 204;
         assertThat(createObject("chunk", isAsync)).isEqualTo(CreateResult.ALREADY_EXISTS);
         assertThat(durableKeys).contains("chunk");
     }
@@ -86,6 +100,7 @@ class MinioWriteBarrierTest {
     @ValueSource(booleans = {false, true})
     void otherStoreGetsNoBarrier(boolean isAsync) {
         serverName = "AmazonS3";
+        barrierStatus = 500;
 
         assertThat(createObject("chunk", isAsync)).isEqualTo(CreateResult.CREATED);
 
@@ -111,7 +126,7 @@ class MinioWriteBarrierTest {
 
     private void handleRequest(HttpExchange exchange) throws IOException {
         try (exchange) {
-            String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            exchange.getRequestBody().readAllBytes();
             String key = exchange.getRequestURI().getPath().replaceFirst("/data/?", "");
             if (exchange.getRequestMethod().equals("GET")) {
                 exchange.getResponseHeaders().set("Content-Range", "bytes 0-0/1");
@@ -119,21 +134,36 @@ class MinioWriteBarrierTest {
                 exchange.getResponseBody().write(0);
                 return;
             }
-            int statusCode = 200;
-            if (exchange.getRequestMethod().equals("POST")) {
-                deleteRequest.complete(body);
-            } else if (failsProbes && ProbeObjects.isProbeKey(key)) {
-                statusCode = 500;
-            } else if (storedKeys.contains(key)) {
-                statusCode = 412;
-            } else {
-                durableKeys.addAll(storedKeys);
-                storedKeys.add(key);
-                statusCode = failsNextChunk ? 500 : 200;
-                failsNextChunk = false;
-            }
             exchange.getResponseHeaders().set("Server", serverName);
-            exchange.sendResponseHeaders(statusCode, -1);
+            if (exchange.getRequestMethod().equals("PUT")) {
+                exchange.sendResponseHeaders(handlePut(key), -1);
+            } else if (storedKeys.contains(key) && exchange.getRequestURI().getQuery().startsWith("tagging")) {
+                if (barrierStatus == 204) {
+                    commitErasureSet(key);
+                }
+                exchange.sendResponseHeaders(barrierStatus, -1);
+            } else {
+                exchange.sendResponseHeaders(404, 0);
+                exchange.getResponseBody().write("<Error><Code>NoSuchKey</Code></Error>".getBytes(UTF_8));
+            }
         }
+    }
+
+    private int handlePut(String key) {
+        if (storedKeys.contains(key)) {
+            return 412;
+        }
+        commitErasureSet(key);
+        if (!losesNextChunk) {
+            storedKeys.add(key);
+        }
+        int statusCode = failsNextChunk ? 500 : 200;
+        failsNextChunk = false;
+        losesNextChunk = false;
+        return statusCode;
+    }
+
+    private void commitErasureSet(String key) {
+        storedKeys.stream().filter(other -> (other.hashCode() - key.hashCode()) % ERASURE_SET_COUNT == 0).forEach(durableKeys::add);
     }
 }
