@@ -1,5 +1,8 @@
 package io.epochstore.client;
 
+import io.epochstore.protocol.v1.ErrorReason;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One gRPC call whose events run on the event loop. No event follows {@link #cancel}. Confined to the loop. */
 final class NodeCall<Q, R> {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCall.class);
     private static final int DEMAND_BATCH = 1024;
 
     private final Executor eventExecutor;
@@ -104,6 +108,13 @@ final class NodeCall<Q, R> {
             // A cancellation has no effect once the connection has closed. gRPC then frees only delivered responses.
             cancelled.request(Integer.MAX_VALUE);
         }
+    }
+
+    /** Ends the call like a broken one, so that its handler requests the bytes again. */
+    void abortForChecksum() {
+        String message = "a response from %s was corrupted: its CRC32C does not match".formatted(address);
+        LOG.warn("Discarding segment data: {}", message);
+        abort(Errors.createError(ErrorReason.OUTCOME_UNKNOWN, message));
     }
 
     /** Cancels the call and passes {@code error} to its handler, unless the call has ended. */

@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import io.epochstore.client.frame.PayloadParts;
+import io.epochstore.protocol.ResponseChecksum;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -125,6 +127,10 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
             return;
         }
         ByteString data = response.getData();
+        if (response.hasCrc32C() && response.getCrc32C() != PayloadParts.finishChecksum(ResponseChecksum.startRead(response), data)) {
+            current.abortForChecksum();
+            return;
+        }
         if (response.getOffset() != nextOffset || data.size() > endOffset - nextOffset) {
             fail(new RequestRefusedException(
                     ErrorReason.INTERNAL,

@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import io.epochstore.client.frame.PayloadParts;
+import io.epochstore.protocol.ResponseChecksum;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.protocol.ProtocolLimits;
@@ -111,6 +113,11 @@ final class SubscriptionStreams {
 
         @Override
         public void onResponse(SubscribeResponse response) {
+            if (response.hasCrc32C()
+                    && response.getCrc32C() != PayloadParts.finishChecksum(ResponseChecksum.startEvents(response.getEventsList()), response.getPayload())) {
+                call.abortForChecksum();
+                return;
+            }
             int payloadIndex = 0;
             for (SubscriptionEvent event : response.getEventsList()) {
                 ByteString data = response.getPayload().substring(payloadIndex, payloadIndex + event.getLength());

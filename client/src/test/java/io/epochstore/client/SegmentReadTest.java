@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import io.epochstore.client.frame.PayloadParts;
+import io.epochstore.protocol.ResponseChecksum;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,6 +52,42 @@ class SegmentReadTest extends ScriptedClusterFixture {
         nodeA.reads.take().complete(createReadResponse(2, 4, "cd"));
 
         assertThat(result.join().toStringUtf8()).isEqualTo("abcd");
+    }
+
+    @Test
+    void rangeReadDiscardsCorruptedResponsesAndReadsAgain() throws Exception {
+        ReadResponse fields = createReadResponse(0, 4, "abcd");
+        ReadResponse intact = fields.toBuilder()
+                .setCrc32C(PayloadParts.finishChecksum(ResponseChecksum.startRead(fields), fields.getData()))
+                .build();
+        var result = client.read(SEGMENT_ID, 0, 100);
+
+        nodeA.reads.take().complete(intact.toBuilder().setData(ByteString.copyFromUtf8("abXd")).build());
+        nodeA.reads.take().complete(intact.toBuilder().setEndOffset(0).build());
+        nodeA.reads.take().complete(intact);
+
+        assertThat(result.join().toStringUtf8()).isEqualTo("abcd");
+    }
+
+    @Test
+    void subscriptionDiscardsCorruptedResponseAndSubscribesAgain() throws Exception {
+        var delivered = new CompletableFuture<ByteString>();
+        try (Subscription subscription = client.subscribe(SEGMENT_ID, 0, (offset, data) -> delivered.complete(data))) {
+            for (String receivedData : List.of("abXd", "abcd")) {
+                var start = nodeA.subscribes.take();
+                List<SubscriptionEvent> events = List.of(SubscriptionEvent.newBuilder()
+                        .setSubscriptionId(start.request().getStarts(0).getSubscriptionId())
+                        .setLength(4)
+                        .build());
+                start.respond(SubscribeResponse.newBuilder()
+                        .addAllEvents(events)
+                        .setCrc32C(PayloadParts.finishChecksum(ResponseChecksum.startEvents(events), ByteString.copyFromUtf8("abcd")))
+                        .setPayload(ByteString.copyFromUtf8(receivedData))
+                        .build());
+            }
+
+            assertThat(delivered.join().toStringUtf8()).isEqualTo("abcd");
+        }
     }
 
     @Test

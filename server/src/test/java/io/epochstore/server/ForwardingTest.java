@@ -1,5 +1,21 @@
 package io.epochstore.server;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufUtil;
+import io.epochstore.protocol.v1.SubscribeResponse;
+import io.epochstore.protocol.v1.CallOpening;
+import io.epochstore.protocol.frame.FrameType;
+import io.epochstore.protocol.frame.FrameFormat;
+import io.epochstore.client.frame.MessageCodec;
+import com.google.common.net.HostAndPort;
+import com.google.common.io.LittleEndianDataInputStream;
+import com.google.common.hash.Hasher;
+import java.net.Socket;
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -91,6 +107,66 @@ class ForwardingTest {
         }
         assertThat(deliveredBytes.toByteArray()).isEqualTo(expected.toByteArray());
         subscription.halfClose();
+    }
+
+    @Test
+    void relayedResponsesHaveTheDocumentedChecksums() throws Exception {
+        long segmentId = createSegmentWithText("0123456789");
+        var subscription = segments.subscribe();
+        subscription.write(createSubscribeRequest(segmentId));
+
+        assertThat(subscription.read().getCrc32C()).isEqualTo(computeChecksum("3456789", 5, 3, 7));
+        assertThat(segments.read(ReadRequest.newBuilder().setSegmentId(segmentId).setOffset(3).build()).read().getCrc32C())
+                .isEqualTo(computeChecksum("3456789", 3, 10));
+        subscription.halfClose();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void framesHaveTheSameChecksumOnlyIfTheClientAcceptsIt(boolean acceptsChecksums) throws Exception {
+        long segmentId = createSegmentWithText("0123456789");
+        CallOpening opening = CallOpening.newBuilder()
+                .setMethodName(SegmentServiceGrpc.getSubscribeMethod().getFullMethodName())
+                .setAcceptsChecksums(acceptsChecksums)
+                .build();
+        var allocator = new UnpooledByteBufAllocator(/* preferDirect= */ false);
+        HostAndPort owner = HostAndPort.fromString(cluster.getNode("node-0").getAddress());
+        try (var socket = new Socket(owner.getHost(), owner.getPort())) {
+            socket.getOutputStream().write(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(
+                    FrameFormat.prependPreface(allocator, FrameFormat.encodeFrame(allocator, FrameType.OPEN, opening)),
+                    FrameFormat.encodeFrame(allocator, FrameType.MESSAGE, createSubscribeRequest(segmentId)))));
+            var input = new LittleEndianDataInputStream(socket.getInputStream());
+            input.skipNBytes(FrameFormat.PREFACE.size());
+            byte[] body;
+            do {
+                body = new byte[input.readInt()];
+                input.skipNBytes(1);
+                input.readFully(body);
+            } while (body.length == 0);
+
+            SubscribeResponse response = MessageCodec.SUBSCRIBE.responseDecoder().apply(Unpooled.wrappedBuffer(body));
+            assertThat(response.getPayload().toStringUtf8()).isEqualTo("3456789");
+            assertThat(response.hasCrc32C()).isEqualTo(acceptsChecksums);
+            assertThat(response.getCrc32C()).isEqualTo(acceptsChecksums ? computeChecksum("3456789", 5, 3, 7) : 0);
+        }
+    }
+
+    private static long createSegmentWithText(String text) {
+        long segmentId = cluster.createSegment(0);
+        cluster.getClient().openWriter(segmentId).join().append(ByteString.copyFromUtf8(text)).join();
+        return segmentId;
+    }
+
+    private static SubscribeRequest createSubscribeRequest(long segmentId) {
+        return SubscribeRequest.newBuilder()
+                .addStarts(SubscriptionStart.newBuilder().setSubscriptionId(5).setSegmentId(segmentId).setOffset(3).setLimitOffset(Long.MAX_VALUE))
+                .build();
+    }
+
+    private static int computeChecksum(String data, long... fields) {
+        Hasher checksum = Hashing.crc32c().newHasher();
+        Arrays.stream(fields).forEach(checksum::putLong);
+        return checksum.putString(data, UTF_8).hash().asInt();
     }
 
     @Test

@@ -102,8 +102,11 @@ public record MessageCodec<Q, R>(
     }
 
     private static SubscribeResponse decodeEvents(ByteBuf body) {
-        ByteBuf records = readRecords(body, FrameFormat.EVENT_RECORD_BYTES);
         SubscribeResponse.Builder response = SubscribeResponse.newBuilder();
+        if (body.isReadable(2 * Integer.BYTES) && body.getIntLE(body.readerIndex()) == FrameFormat.CHECKSUM_MARKER) {
+            response.setCrc32C(body.skipBytes(Integer.BYTES).readIntLE());
+        }
+        ByteBuf records = readRecords(body, FrameFormat.EVENT_RECORD_BYTES);
         long totalLength = 0;
         while (records.isReadable()) {
             SubscriptionEvent.Builder event = SubscriptionEvent.newBuilder()

@@ -1,5 +1,6 @@
 package io.epochstore.client.frame;
 
+import io.epochstore.protocol.ResponseChecksum;
 import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -21,6 +22,12 @@ public final class PayloadParts extends ByteOutput {
         var checksum = new CRC32C();
         forEachPart(payload, checksum::update);
         return (int) checksum.getValue();
+    }
+
+    /** Adds {@code payload} to {@code checksum}, and returns the result. */
+    public static int finishChecksum(ResponseChecksum checksum, ByteString payload) {
+        forEachPart(payload, checksum::addData);
+        return checksum.getValue();
     }
 
     /** {@code visitor} must not change the bytes. */

@@ -27,6 +27,9 @@ public final class FrameFormat {
     /** The size of a subscription's event, without its data and its error. */
     public static final int EVENT_RECORD_BYTES = 24;
 
+    /** Starts a response that has a checksum. No single bit error turns it into a valid count. */
+    public static final int CHECKSUM_MARKER = -1;
+
     private FrameFormat() {}
 
     /** Returns a buffer that holds a frame's header, and has room for exactly {@code bodyBytes} more. */

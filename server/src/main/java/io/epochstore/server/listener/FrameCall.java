@@ -25,6 +25,7 @@ public final class FrameCall {
     private final FrameSocket socket;
     private final CallControl control;
     private final CallAccess access;
+    private final boolean acceptsChecksums;
     private final Account responseAccount;
     private final Account submissionAccount;
     private final Runnable progressListener;
@@ -45,10 +46,11 @@ public final class FrameCall {
     private boolean closed;
 
     /** {@code progressListener} runs when a socket that was full has accepted bytes. */
-    FrameCall(FrameSocket socket, CallControl control, CallAccess access, Runnable progressListener) {
+    FrameCall(FrameSocket socket, CallControl control, CallAccess access, boolean acceptsChecksums, Runnable progressListener) {
         this.socket = socket;
         this.control = control;
         this.access = access;
+        this.acceptsChecksums = acceptsChecksums;
         this.responseAccount = control.getMemory().openResponseAccount();
         this.submissionAccount = control.getMemory().openResponseAccount();
         this.progressListener = progressListener;
@@ -60,6 +62,11 @@ public final class FrameCall {
 
     public CallAccess getAccess() {
         return access;
+    }
+
+    /** Returns false for a client of version 0.2 or earlier, which refuses a response that starts with a checksum. */
+    public boolean acceptsChecksums() {
+        return acceptsChecksums;
     }
 
     /** Lets requests wait for the node's next commit tick. Valid only in the handler's factory. */

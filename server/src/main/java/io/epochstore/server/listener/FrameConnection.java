@@ -284,7 +284,7 @@ public final class FrameConnection {
                 socket.getTlsSession(),
                 socket.getRemoteAddress());
         CallAccess access = gateway.admitCall(start, callMemory);
-        var call = new FrameCall(socket, new CallControl(callMemory, aborter), access, () -> {
+        var call = new FrameCall(socket, new CallControl(callMemory, aborter), access, opening.getAcceptsChecksums(), () -> {
             clientResponsive = true;
             resumeInput();
         });

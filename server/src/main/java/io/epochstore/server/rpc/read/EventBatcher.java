@@ -2,7 +2,6 @@ package io.epochstore.server.rpc.read;
 
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorDetail;
-import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.SubscriptionEvent;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
@@ -50,8 +49,7 @@ final class EventBatcher implements SubscriptionSink {
         if (events.isEmpty()) {
             return;
         }
-        var response = new PayloadResponse(
-                SubscribeResponse.newBuilder().addAllEvents(events).build(), List.copyOf(payloads));
+        var response = PayloadResponse.ofEvents(events, List.copyOf(payloads));
         events.clear();
         payloads.clear();
         payloadBytes = 0;

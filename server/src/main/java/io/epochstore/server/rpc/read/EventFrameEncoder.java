@@ -1,5 +1,6 @@
 package io.epochstore.server.rpc.read;
 
+import io.epochstore.protocol.ResponseChecksum;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.protocol.ProtocolLimits;
@@ -80,6 +81,9 @@ final class EventFrameEncoder implements SubscriptionSink {
         if (pending == null) {
             pending = new PendingFrame();
         }
+        if (errorBytes == 0) {
+            pending.checksum.addEvent(subscriptionId, offset, length);
+        }
         pending.eventCount++;
         pending.recordWords.add(subscriptionId).add(offset).add(((long) errorBytes << Integer.SIZE) | length);
         return pending;
@@ -102,17 +106,26 @@ final class EventFrameEncoder implements SubscriptionSink {
         final ImmutableIntArray.Builder sourceRanges = ImmutableIntArray.builder(2 * INITIAL_EVENT_CAPACITY);
 
         final ByteArrayOutputStream errors = new ByteArrayOutputStream(0);
+        final ResponseChecksum checksum = new ResponseChecksum();
         int eventCount;
         int payloadBytes;
 
         ByteBuf encode(FrameCall call) {
             int bodyBytes = Integer.BYTES + eventCount * FrameFormat.EVENT_RECORD_BYTES + errors.size() + payloadBytes;
-            ByteBuf frame = call.allocateResponse(bodyBytes).writeIntLE(eventCount);
+            ByteBuf frame = call.acceptsChecksums()
+                    ? call.allocateResponse(2 * Integer.BYTES + bodyBytes).writeIntLE(FrameFormat.CHECKSUM_MARKER).writeIntLE(0)
+                    : call.allocateResponse(bodyBytes);
+            frame.writeIntLE(eventCount);
             recordWords.build().forEach(frame::writeLongLE);
             frame.writeBytes(errors.toByteArray());
             ImmutableIntArray ranges = sourceRanges.build();
             for (int index = 0; index < sources.size(); index++) {
                 frame.writeBytes(sources.get(index), ranges.get(2 * index), ranges.get(2 * index + 1));
+            }
+            if (call.acceptsChecksums()) {
+                // The copy is contiguous and in the processor's cache.
+                checksum.addData(frame, frame.writerIndex() - payloadBytes, payloadBytes);
+                frame.setIntLE(frame.writerIndex() - bodyBytes - Integer.BYTES, checksum.getValue());
             }
             return frame;
         }

@@ -1,5 +1,7 @@
 package io.epochstore.server.rpc.read;
 
+import io.epochstore.protocol.v1.SubscriptionEvent;
+import io.epochstore.protocol.ResponseChecksum;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
@@ -32,8 +34,25 @@ record PayloadResponse(MessageLite fields, int payloadFieldNumber, List<ByteBuf>
         this(fields, ReadResponse.DATA_FIELD_NUMBER, data);
     }
 
-    PayloadResponse(SubscribeResponse fields, List<ByteBuf> payload) {
-        this(fields, SubscribeResponse.PAYLOAD_FIELD_NUMBER, payload);
+    /** Returns a response of {@code Read} with its checksum. */
+    static PayloadResponse ofRead(long offset, long endOffset, List<ByteBuf> data) {
+        ReadResponse fields = ReadResponse.newBuilder().setOffset(offset).setEndOffset(endOffset).build();
+        return new PayloadResponse(
+                fields.toBuilder().setCrc32C(finishChecksum(ResponseChecksum.startRead(fields), data)).build(), data);
+    }
+
+    /** Returns a response of {@code Subscribe} with its checksum. */
+    static PayloadResponse ofEvents(List<SubscriptionEvent> events, List<ByteBuf> payload) {
+        SubscribeResponse fields = SubscribeResponse.newBuilder()
+                .addAllEvents(events)
+                .setCrc32C(finishChecksum(ResponseChecksum.startEvents(events), payload))
+                .build();
+        return new PayloadResponse(fields, SubscribeResponse.PAYLOAD_FIELD_NUMBER, payload);
+    }
+
+    private static int finishChecksum(ResponseChecksum checksum, List<ByteBuf> payload) {
+        payload.forEach(part -> checksum.addData(part, part.readerIndex(), part.readableBytes()));
+        return checksum.getValue();
     }
 
     /** Returns the encoding of everything that precedes the payload's bytes. */

@@ -140,12 +140,7 @@ final class RangeReadCall {
     }
 
     private void sendResponse(List<ByteBuf> data, long endOffset) {
-        responses.sendResponse(new PayloadResponse(
-                ReadResponse.newBuilder()
-                        .setOffset(nextOffset)
-                        .setEndOffset(endOffset)
-                        .build(),
-                data));
+        responses.sendResponse(PayloadResponse.ofRead(nextOffset, endOffset, data));
     }
 
     /** Ends the call of a stalled client, which frees its read-ahead for others. */
