@@ -1,4 +1,4 @@
-# Clocks with the same error expire data early (partly open)
+# Clocks with the same error expire data early
 
 **Found by** a model's review. If the node's and the store's clocks step ahead together, age retention removes bytes early.
 
@@ -12,14 +12,25 @@ including what it has inherited, and the joining node merges that before it can 
 so neither a wrong peer nor a delayed response expires anything early. The cost: the delay after a suspension passes to the nodes that join through that member,
 and so can outlast its restart. It applies only to bytes from before the suspension, and ends one maximum age after it.
 
-**Open:** a process that starts after the step, and reaches no member. In one history, all nodes stop and a day passes. In another, they
-stop and all clocks step by a day. A new node gets the same responses and clock readings in both. It must expire the bytes in the
-first, and so does in the second. Waiting for the whole maximum age after each start would stop retention at every deploy.
-Fences and progress markers hold no time, and so do not help.
+**The wrong proof.** We had argued that a process that starts after the step, and reaches no member, cannot be protected: it cannot tell a day of downtime from
+a step of a day, and must expire the bytes after the downtime. It need not. The documents promise that nothing expires early, and permit delays.
 
-The proof does not cover a step that the nodes saw before all of them stopped. They could store their history, which was not built: it needs a new stored object,
-and the time for which the cluster was stopped would still come from the wrong clocks.
+**Third fix.** Each node stores its history every minute (`ClockHistoryKeeper`). A node that gets none from a member reads the last record, and merges it like
+a response that was delayed since it was written. So time that no process measured is never age. Until then it expires nothing by age, but serves.
 
-**Tests.** `WrongClockTest`; `stepThatAllClocksShareExpiresNothingOnNewNode` is the expected failure. The mutant
+| Option | Cost | Verdict |
+|---|---|---|
+| Hold back the unmeasured time until an operator confirms the clocks | A command and a state after every full restart. Unconfirmed, it is the chosen design | Rejected |
+| Trust a gap below some threshold | A step below it expires early, and such steps add up | Rejected |
+| The history in each container's tables | An idle container would publish every minute, or lose its whole idle time at a restart | Rejected |
+| Every starting node reads the record | Each restart of a rolling upgrade would lose up to a minute | Rejected |
+| **One record for the cluster, read only without a member's history** | A LIST, a PUT and a DELETE for each node and minute. A full restart delays earlier bytes by its downtime and up to a minute | Chosen |
+
+The history now outlives all processes, so it is limited to 256 periods. The smallest step moves to the end of its period, which only delays expiry.
+
+**What remains.** The first start after format 5 has no record, and neither has a start after the loss of all four. Both also need a step that every clock shares.
+
+**Tests.** `WrongClockTest`. The mutant
 `expiry-ignores-node-clock` survived 400 seeds with the monotonic limit in place, so it names that test.
 `ClockStepTest` covers the node's tick, and catches the mutant `idle-node-ignores-clock`. Its rolling restart catches `join-ignores-clock-steps`.
+Its restarts of all nodes catch `bootstrap-ignores-stored-clock`.

@@ -75,6 +75,7 @@ public final class NodeAssembly {
     private final ContainerHost host;
     private final ClusterAgent agent;
     private final RetentionPauseReplicator retentionPause;
+    private final ClockHistoryKeeper clockKeeper;
     private final IdentityGuard identity;
     private final RoutingService routingService;
     private final List<BindableService> services;
@@ -101,6 +102,7 @@ public final class NodeAssembly {
         this.retentionPause =
                 new RetentionPauseReplicator(coordinator, storeMonitor.getStore(), cluster.clusterId(), environment);
         this.peerClient = new PeerClient(platform.peerChannels(), clusterId);
+        this.clockKeeper = new ClockHistoryKeeper(containers, storeMonitor.getBuckets(), cluster, environment);
         var clockHistory = new ClockHistoryExchange(containers, peerClient);
         this.identity = new IdentityGuard(
                 self,
@@ -192,6 +194,7 @@ public final class NodeAssembly {
         identity.start(routingService::publishUpdate, () -> {
             context.coordinator().start(storedPause);
             retentionPause.start();
+            clockKeeper.start();
             agent.start();
         });
     }
@@ -227,6 +230,7 @@ public final class NodeAssembly {
         identity.close();
         agent.close();
         retentionPause.close();
+        clockKeeper.close();
         host.close();
         witness.close();
     }

@@ -1,5 +1,6 @@
 package io.epochstore.cli.store;
 
+import io.epochstore.core.format.layout.ClockRecords;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.cli.output.CommandFailedException;
@@ -49,6 +50,11 @@ public final class InspectCommand implements Runnable {
                 when key.startsWith(RetentionPauseRecords.KEY_PREFIX) ->
                     printContent(new RetentionPauseRecords(
                                     source.objects(), source.cluster().clusterId())
+                            .readRecord(key)
+                            .orElseThrow(this::createNotFoundError));
+                case String key
+                when key.startsWith(ClockRecords.KEY_PREFIX) ->
+                    printContent(new ClockRecords(source.objects(), source.cluster().clusterId())
                             .readRecord(key)
                             .orElseThrow(this::createNotFoundError));
                 case String key

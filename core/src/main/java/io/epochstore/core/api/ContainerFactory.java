@@ -60,10 +60,13 @@ public interface ContainerFactory {
     /** Call this periodically, so that age retention also ignores a clock step from a time when the node had no container. */
     void recordWallClock();
 
-    /** Returns the history of the wall clock, for a joining node. */
+    /** Makes age retention wait for the first call of {@link #mergeClockPeriods}. */
+    void requireClockPeriods();
+
+    /** Returns the history of the wall clock, for a joining node or the store. It is empty while age retention waits. */
     List<ClockPeriod> getClockPeriods();
 
-    /** Makes age retention also ignore the clock steps in a peer's {@code periods}. This can only delay expiry. */
+    /** Makes age retention also ignore the clock steps in {@code periods}, and all time since they were obtained. */
     void mergeClockPeriods(List<ClockPeriod> periods);
 
     /** Returns the load of each bucket that the containers have used. */

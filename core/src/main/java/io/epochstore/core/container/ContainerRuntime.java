@@ -239,13 +239,18 @@ public final class ContainerRuntime implements ContainerFactory {
     }
 
     @Override
+    public void requireClockPeriods() {
+        node.wallClockHistory().requireEarlierPeriods();
+    }
+
+    @Override
     public List<ClockPeriod> getClockPeriods() {
         return node.wallClockHistory().getPeriods();
     }
 
     @Override
     public void mergeClockPeriods(List<ClockPeriod> periods) {
-        periods.forEach(node.wallClockHistory()::mergePeriod);
+        node.wallClockHistory().mergePeriods(periods);
     }
 
     @Override

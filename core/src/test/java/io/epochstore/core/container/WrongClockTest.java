@@ -1,5 +1,7 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.layout.ClockRecords;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -318,13 +320,22 @@ class WrongClockTest {
     void stepThatAllClocksShareExpiresNothingOnNewNode() {
         runScenario(cluster -> {
             Container first = cluster.openContainer("a");
+            var records = new ClockRecords(cluster.store.getBackingStore(), TestCluster.CLUSTER.clusterId());
+            cluster.getRuntime("a").recordWallClock();
+            records.writeRecord(cluster.getRuntime("a").getClockPeriods());
             Writer writer = appendBeforeSharedStep(cluster, first);
             first.close();
+            cluster.createContainer("b", TestCluster.CONTAINER_ID).close();
+            cluster.getRuntime("b").requireClockPeriods();
             Container second = cluster.openContainer("b");
             cluster.sleepMillis(60_000);
-            long startOffset = cluster.getStartOffset(second, writer);
-            KnownBug.expectFailure(
-                    "bug-shared-clock-error", () -> assertThat(startOffset).isZero());
+            assertThat(cluster.getStartOffset(second, writer)).as("before the history is loaded").isZero();
+
+            cluster.getRuntime("b").mergeClockPeriods(records.readLatest(Rereader.NONE));
+            cluster.sleepMillis(295_000);
+            assertThat(cluster.getStartOffset(second, writer)).isZero();
+            cluster.sleepMillis(35_000);
+            assertThat(cluster.getStartOffset(second, writer)).isEqualTo(4);
         });
     }
 

@@ -13,9 +13,12 @@ public record ClockHistoryExchange(ContainerFactory containers, JoinTransport de
     @Override
     public CompletableFuture<VerifyJoinResponse> requestVerification(Member verifier, VerifyJoinRequest request) {
         return delegate.requestVerification(verifier, request).thenApply(response -> {
+            // A member that has no history yet leaves this node to read the stored one.
+            if (response.getClockPeriodsCount() > 0) {
             containers.mergeClockPeriods(response.getClockPeriodsList().stream()
                     .map(period -> new ClockPeriod(period.getEndAgeMillis(), period.getTimeMillis()))
                     .toList());
+            }
             return response;
         });
     }

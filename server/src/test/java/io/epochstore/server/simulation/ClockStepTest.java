@@ -1,5 +1,7 @@
 package io.epochstore.server.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.client.RetentionPolicy;
@@ -82,6 +84,40 @@ final class ClockStepTest {
         });
 
         assertThat(startOffsets).as("before and after the maximum age").containsExactly(0L, 100L);
+    }
+
+    /** The time before the first restart counts as age, and that in which no node ran does not. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stepThatAllClocksShareExpiresNothingAfterTwoRestartsOfAllNodes(boolean nodesSeeStep) {
+        List<Long> startOffsets = new ArrayList<>();
+        ClusterSimulation.runScript(0, 2, run -> {
+            SimulatedCluster cluster = run.getCluster();
+            List<String> hosts = new ArrayList<>(cluster.getNodeHosts());
+            long segmentId = run.getWorkload().getFirstSegmentId();
+            appendExpiringBytes(run, segmentId, Duration.ofMinutes(7));
+            Duration uptime = Duration.ofSeconds(130);
+            if (nodesSeeStep) {
+                hosts.forEach(host -> cluster.getNode(host).getEndpoint().process().setClockSkew(CLOCK_STEP));
+                cluster.getStore().setClockSkew(CLOCK_STEP);
+            }
+
+            for (int restartCount = 0; restartCount < 2; restartCount++) {
+                run.getScheduler().sleep(uptime);
+                hosts.forEach(host -> cluster.getNode(host).kill());
+                cluster.getStore().setClockSkew(CLOCK_STEP);
+                hosts.forEach(host -> cluster.startNode(host, host).getEndpoint().process().setClockSkew(CLOCK_STEP));
+            }
+
+            run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
+                for (int round = 0; round < 2; round++) {
+                    scheduler.sleep(Duration.ofSeconds(150));
+                    startOffsets.add(scheduler.await(client.getSegmentInfo(segmentId)).startOffset());
+                }
+            }));
+        });
+
+        assertThat(startOffsets).as("after 410 s and 560 s").containsExactly(0L, 100L);
     }
 
     private static void appendExpiringBytes(ClusterSimulation run, long segmentId, Duration maxAge) {

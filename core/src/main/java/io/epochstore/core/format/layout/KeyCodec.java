@@ -111,7 +111,7 @@ final class KeyCodec {
                     BACKUP_MANIFEST,
                     RESTORE_INTENT,
                     SEAL,
-                    RETENTION_PAUSE,
+                    RETENTION_PAUSE, CLOCK,
                     ENSEMBLE,
                     BUCKET_RECORD,
                     BUCKET_IDENTITY,

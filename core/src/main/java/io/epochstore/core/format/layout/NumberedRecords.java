@@ -1,5 +1,6 @@
 package io.epochstore.core.format.layout;
 
+import java.util.List;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.BinarySearch;
@@ -9,7 +10,7 @@ import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 
-/** Permanent objects of one kind, with consecutive numbers from 1. Thread-safe; every call blocks. */
+/** Objects of one kind, with consecutive numbers from 1. Thread-safe; every call blocks. */
 public record NumberedRecords(ObjectStore objects, UUID clusterId, ObjectKind kind, String keyPrefix) {
     public String formatKey(int number) {
         return keyPrefix + number;
@@ -41,11 +42,17 @@ public record NumberedRecords(ObjectStore objects, UUID clusterId, ObjectKind ki
 
     /** Returns 0 if there is no record. Unlike {@link #findLatestNumber}, it lists, and so passes a gap of any length. */
     int findHighestListedNumber() {
+        List<Integer> numbers = listNumbers();
+        return numbers.isEmpty() ? 0 : numbers.getLast();
+    }
+
+    /** Returns the numbers of the existing records in ascending order. */
+    List<Integer> listNumbers() {
         return KeyListing.streamKeys(objects, keyPrefix.substring(0, keyPrefix.lastIndexOf('/') + 1))
                 .filter(key -> key.matches(Pattern.quote(keyPrefix) + "[1-9][0-9]{0,8}"))
-                .mapToInt(key -> Integer.parseInt(key.substring(keyPrefix.length())))
-                .max()
-                .orElse(0);
+                .map(key -> Integer.parseInt(key.substring(keyPrefix.length())))
+                .sorted()
+                .toList();
     }
 
     public void createIfAbsent(int number, BinaryWriter body) {

@@ -23,7 +23,8 @@ public enum ObjectKind {
     BACKUP_MANIFEST(18),
     RESTORE_INTENT(19),
     HISTORY(20),
-    IMPORT(21);
+    IMPORT(21),
+    CLOCK(26);
 
     private final int code;
 

@@ -28,7 +28,7 @@ public sealed interface SystemChunkKey extends ChunkKey
                     EPOCH,
                     SEGMENT,
                     SEAL,
-                    RETENTION_PAUSE,
+                    RETENTION_PAUSE, CLOCK,
                     ENSEMBLE,
                     BUCKET_RECORD,
                     BUCKET_IDENTITY,

@@ -1,5 +1,7 @@
 package io.epochstore.core.maintenance.retention;
 
+import java.util.stream.IntStream;
+import java.util.Comparator;
 import io.epochstore.core.api.ClockPeriod;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.runtime.Clock;
@@ -20,10 +22,16 @@ public final class WallClockHistory {
     /** Smaller steps are not recorded until they add up to this, which delays expiry by at most as much. */
     private static final long MIN_STEP_MILLIS = 100;
 
+    /** Each restart and join can add a period, and the history outlives all processes. */
+    static final int MAX_PERIOD_COUNT = 256;
+
     private final Clock clock;
 
     /** The lowest offset of the wall clock since each monotonic time up to the key. Offsets increase with the keys. */
     private final NavigableMap<Long, Long> offsetsByEndMillis = new TreeMap<>();
+
+    /** Whether the steps from before this process are still unknown. */
+    private boolean incomplete;
 
     /**
      * One reading of the node's clock and the buckets' clocks.
@@ -74,10 +82,34 @@ public final class WallClockHistory {
             offsetsByEndMillis.putIfAbsent(Math.min(last.getKey(), readMonotonicMillis()), last.getValue());
         }
         offsetsByEndMillis.put(Long.MAX_VALUE, offsetMillis);
+        limitPeriodCount();
+    }
+
+    /** Extends the period before the smallest step over the next one, which delays expiry by the least. */
+    private void limitPeriodCount() {
+        if (offsetsByEndMillis.size() <= MAX_PERIOD_COUNT) {
+            return;
+        }
+        // The last period stays, because the time that is measured from now on must count.
+        List<Map.Entry<Long, Long>> periods = List.copyOf(offsetsByEndMillis.entrySet());
+        int index = IntStream.range(0, periods.size() - 2)
+                .boxed()
+                .min(Comparator.comparingLong(first -> periods.get(first + 1).getValue() - periods.get(first).getValue()))
+                .orElseThrow();
+        long nextEndMillis = periods.get(index + 1).getKey();
+        offsetsByEndMillis.put(nextEndMillis, offsetsByEndMillis.remove(periods.get(index).getKey()));
+    }
+
+    /** Makes the history report no periods and no age until {@link #mergePeriods} is called. */
+    public synchronized void requireEarlierPeriods() {
+        incomplete = true;
     }
 
     /** Returns the history, oldest first. */
     public synchronized List<ClockPeriod> getPeriods() {
+        if (incomplete) {
+            return List.of();
+        }
         long nowMillis = readMonotonicMillis();
         return offsetsByEndMillis.entrySet().stream()
                 .map(entry ->
@@ -85,8 +117,14 @@ public final class WallClockHistory {
                 .toList();
     }
 
-    /** Lowers the offsets up to the end of a peer's {@code period} to its offset. A delay in transit lowers them further. */
-    public synchronized void mergePeriod(ClockPeriod period) {
+    /** Adds the history of another process. The time since it obtained {@code periods} counts as a step. */
+    public synchronized void mergePeriods(List<ClockPeriod> periods) {
+        periods.forEach(this::mergePeriod);
+        incomplete = false;
+    }
+
+    /** Lowers the offsets up to the end of {@code period} to its offset. */
+    private void mergePeriod(ClockPeriod period) {
         long nowMillis = readMonotonicMillis();
         long endMillis = nowMillis - period.endAgeMillis();
         long offsetMillis = period.timeMillis() - nowMillis;
@@ -94,6 +132,7 @@ public final class WallClockHistory {
         if (known == null || offsetMillis < known.getValue()) {
             offsetsByEndMillis.headMap(endMillis).values().removeIf(earlierMillis -> earlierMillis >= offsetMillis);
             offsetsByEndMillis.put(endMillis, offsetMillis);
+            limitPeriodCount();
         }
     }
 
@@ -101,7 +140,7 @@ public final class WallClockHistory {
     synchronized long findMinTimeMillis(long ageMillis) {
         long startMillis = readMonotonicMillis() - ageMillis;
         Map.Entry<Long, Long> offset = offsetsByEndMillis.ceilingEntry(startMillis);
-        return offset == null ? 0 : startMillis + offset.getValue();
+        return offset == null || incomplete ? 0 : startMillis + offset.getValue();
     }
 
     private long readMonotonicMillis() {
