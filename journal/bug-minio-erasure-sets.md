@@ -14,5 +14,8 @@
 | **Delete the key's tags** | Chosen. It needs one more permission, and no probe objects or deletions |
 
 - **A second fault.** If the server restarted between a PUT and its barrier, and lost the object, the old barrier still succeeded. The new one gets a 404, and the create is repeated.
+- **Evidence.** The power loss was a SIGKILL and a copy of each loop device's image. With 18 drives, 8 power losses of the server and the node lost nothing, and neither did 8 of the
+  server alone, each directly after the barrier of a pack. With MinIO alone on two pools of four drives, the old barrier lost the last object in 3 of 12 runs, and the new one in none of 12.
+  With the earlier metadata put back on two of four drives, an inline and a 3 MiB object were read and listed unchanged.
 - **Limits.** MinIO's own moves between pools get no barrier. The drives' file system must still commit in order, and only ext4 was tested.
 - **Test.** `MinioWriteBarrierTest`, whose server now has two erasure sets.
