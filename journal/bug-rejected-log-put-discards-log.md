@@ -1,4 +1,4 @@
-# A 403 from the only log bucket discarded the owner's copy of the log (partly open)
+# A 403 from the only log bucket discarded the owner's copy of the log
 
 - **Found by** the model that fixed [the renewal after the loss of a log bucket](bug-renewal-discards-lost-log.md).
 - **Symptom:** the only log bucket lost its objects, and answered a log PUT with 403. The acknowledged appends since the last checkpoint were lost, although a running owner had them.
@@ -12,8 +12,24 @@
   An independent model tester found it; that error now counts as a rejection too. The status page also blamed the clocks for the pause of retention.
 - **Rejected:** repeating the PUT without limit, since a 403 may be particular to one node.
 - **Cost:** the takeover after a rejected log PUT starts one checkpoint later. An outage of the log buckets causes one checkpoint in each container.
-- **Limit:** an owner that crashes or hands off before that checkpoint, or whose checkpoint is rejected too, still loses the only copy. `repair` then reports and seals its segments.
+- **Limit:** an owner that crashes before that checkpoint, or whose checkpoint is rejected too, still loses the only copy. `repair` then reports and seals its segments.
 - **Changed test:** `ReopenedContainerTest` relied on this bug to end an epoch whose checkpoint was stalled. It now also rejects that checkpoint; its assertions are unchanged.
 - **Tests:** in `LogCopyDamageTest`: `ownerKeepsItsLogIfItsLostLogBucketRejectsAPut`, `ownerKeepsItsLogWhileItsPutReachesARetiredBucket`, `ownerCheckpointsBeforeALostLogBucketCausesItsFailover`,
   `rejectedLogPutIsRepeatedWhileItsCheckpointIsStalled` and `rejectedLogPutEndsAHandoffThatHasStoppedTheCheckpoints`.
-  `handoffDirectlyAfterTheLossOfTheOnlyLogBucketKeepsTheLog` is an expected failure. A checkpoint before every handoff was not tried.
+
+## A handoff before that checkpoint
+
+A routine move, a graceful stop or a renewal also freed the last copy, since a successor gets only headers.
+
+| Option | Clients wait for | Verdict |
+|---|---|---|
+| Read the last slot before the grant, and checkpoint only if that fails | One GET | A loss between that read and the successor's first checkpoint still loses the log |
+| Copy the remaining slots to a chunk bucket, and name the copies in the epoch record | One round of PUTs | A node that stops without a target creates no record. It also adds objects that a repair and the collector must know |
+| **Checkpoint while serving, and again after the log has stopped** | One small checkpoint | Chosen (`HandoffCheckpoint`). It adds no stored state, and the successor inherits no log |
+
+- **Cost:** only with one separate log bucket. In 21 simulated handoffs under load, the owner refused requests for a median of 335 ms and at most 535. Without a separate log bucket, it was 100 and 150.
+- **Failed attempt:** a container whose checkpoints stall must still move, so the first version waived the wait after 5 s if the log bucket counted as reachable.
+  An idle owner had not noticed the loss by then, and discarded the log. A waiver now needs a GET that finds the last slot.
+- **Limit:** the log is still lost if the bucket is lost after such a waiver, or while the journal's bucket is unreachable too.
+- **Tests:** `handoffDirectlyAfterTheLossOfTheOnlyLogBucketKeepsTheLog`, and `HandoffCheckpointTest`, which loses the bucket at a random time around a handoff under load. `model/handoff_checkpoint.pml`,
+  with the mutants `handoff-skips-last-checkpoint` and `stall-waives-lost-log`.

@@ -79,12 +79,21 @@ class CommandEndToEndTest {
     void resumedAppendVerifiesTheStoredPrefix(@TempDir Path directory) throws IOException {
         String file = Files.writeString(directory.resolve("input"), "456789abc").toString();
 
-        assertThat(runCommand("segment", "append", name, file, "--resume").exitCode()).isEqualTo(4);
-        assertThat(runCommand("segment", "append", name, file, "--resume", "--expected-offset=11").exitCode()).isEqualTo(4);
-        assertThat(runCommand("segment", "append", name, file, "--resume", "--expected-offset=4").getText()).contains("3 bytes at offset 10");
-        assertThat(runCommand("segment", "append", name, file, "--resume", "--expected-offset=4").getText()).contains("Appended 0 bytes");
+        assertThat(runCommand("segment", "append", name, file, "--resume").exitCode())
+                .isEqualTo(4);
+        assertThat(runCommand("segment", "append", name, file, "--resume", "--expected-offset=11")
+                        .exitCode())
+                .isEqualTo(4);
+        assertThat(runCommand("segment", "append", name, file, "--resume", "--expected-offset=4")
+                        .getText())
+                .contains("3 bytes at offset 10");
+        assertThat(runCommand("segment", "append", name, file, "--resume", "--expected-offset=4")
+                        .getText())
+                .contains("Appended 0 bytes");
         Files.writeString(Path.of(file), "456");
-        assertThat(runCommand("segment", "append", name, file, "--resume", "--expected-offset=4").exitCode()).isEqualTo(4);
+        assertThat(runCommand("segment", "append", name, file, "--resume", "--expected-offset=4")
+                        .exitCode())
+                .isEqualTo(4);
         assertThat(runCommand("segment", "read", name).getText()).isEqualTo("0123456789abc");
     }
 

@@ -242,8 +242,9 @@ final class FrameClientCall<Q, R> extends ClientCall<Q, R> {
 
         @Override
         public void onConnect(@Nullable String authorization) {
-            CallOpening.Builder opening =
-                    CallOpening.newBuilder().setMethodName(codec.method().getFullMethodName()).setAcceptsChecksums(true);
+            CallOpening.Builder opening = CallOpening.newBuilder()
+                    .setMethodName(codec.method().getFullMethodName())
+                    .setAcceptsChecksums(true);
             Optional.ofNullable(clusterId).ifPresent(opening::setClusterId);
             Optional.ofNullable(authorization).ifPresent(opening::setAuthorization);
             socket.write(

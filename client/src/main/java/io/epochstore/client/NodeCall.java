@@ -1,9 +1,7 @@
 package io.epochstore.client;
 
-import io.epochstore.protocol.v1.ErrorReason;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
 import io.grpc.Metadata;
@@ -13,6 +11,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One gRPC call whose events run on the event loop. No event follows {@link #cancel}. Confined to the loop. */
 final class NodeCall<Q, R> {

@@ -1,10 +1,10 @@
 package io.epochstore.client;
 
-import io.epochstore.client.frame.PayloadParts;
-import io.epochstore.protocol.ResponseChecksum;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.client.frame.PayloadParts;
+import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ReadRequest;
@@ -127,7 +127,8 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
             return;
         }
         ByteString data = response.getData();
-        if (response.hasCrc32C() && response.getCrc32C() != PayloadParts.finishChecksum(ResponseChecksum.startRead(response), data)) {
+        if (response.hasCrc32C()
+                && response.getCrc32C() != PayloadParts.finishChecksum(ResponseChecksum.startRead(response), data)) {
             current.abortForChecksum();
             return;
         }

@@ -1,10 +1,10 @@
 package io.epochstore.client;
 
-import io.epochstore.client.frame.PayloadParts;
-import io.epochstore.protocol.ResponseChecksum;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.epochstore.client.frame.PayloadParts;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SubscribeRequest;
@@ -114,7 +114,9 @@ final class SubscriptionStreams {
         @Override
         public void onResponse(SubscribeResponse response) {
             if (response.hasCrc32C()
-                    && response.getCrc32C() != PayloadParts.finishChecksum(ResponseChecksum.startEvents(response.getEventsList()), response.getPayload())) {
+                    && response.getCrc32C()
+                            != PayloadParts.finishChecksum(
+                                    ResponseChecksum.startEvents(response.getEventsList()), response.getPayload())) {
                 call.abortForChecksum();
                 return;
             }

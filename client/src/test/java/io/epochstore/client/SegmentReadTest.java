@@ -1,13 +1,13 @@
 package io.epochstore.client;
 
-import io.epochstore.client.frame.PayloadParts;
-import io.epochstore.protocol.ResponseChecksum;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.client.frame.PayloadParts;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ListSegmentsResponse;
@@ -62,7 +62,11 @@ class SegmentReadTest extends ScriptedClusterFixture {
                 .build();
         var result = client.read(SEGMENT_ID, 0, 100);
 
-        nodeA.reads.take().complete(intact.toBuilder().setData(ByteString.copyFromUtf8("abXd")).build());
+        nodeA.reads
+                .take()
+                .complete(intact.toBuilder()
+                        .setData(ByteString.copyFromUtf8("abXd"))
+                        .build());
         nodeA.reads.take().complete(intact.toBuilder().setEndOffset(0).build());
         nodeA.reads.take().complete(intact);
 
@@ -81,7 +85,8 @@ class SegmentReadTest extends ScriptedClusterFixture {
                         .build());
                 start.respond(SubscribeResponse.newBuilder()
                         .addAllEvents(events)
-                        .setCrc32C(PayloadParts.finishChecksum(ResponseChecksum.startEvents(events), ByteString.copyFromUtf8("abcd")))
+                        .setCrc32C(PayloadParts.finishChecksum(
+                                ResponseChecksum.startEvents(events), ByteString.copyFromUtf8("abcd")))
                         .setPayload(ByteString.copyFromUtf8(receivedData))
                         .build());
             }

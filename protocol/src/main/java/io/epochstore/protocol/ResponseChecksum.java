@@ -16,7 +16,10 @@ public final class ResponseChecksum {
     /** Returns the checksum of the fields of {@code response}, to which the caller adds the data. */
     public static ResponseChecksum startRead(ReadResponse response) {
         var result = new ResponseChecksum();
-        result.addData(result.fields.putLong(response.getOffset()).putLong(response.getEndOffset()).flip());
+        result.addData(result.fields
+                .putLong(response.getOffset())
+                .putLong(response.getEndOffset())
+                .flip());
         return result;
     }
 
@@ -33,7 +36,11 @@ public final class ResponseChecksum {
 
     /** Adds an event that has no error. */
     public void addEvent(long subscriptionId, long offset, int length) {
-        addData(fields.clear().putLong(subscriptionId).putLong(offset).putLong(length).flip());
+        addData(fields.clear()
+                .putLong(subscriptionId)
+                .putLong(offset)
+                .putLong(length)
+                .flip());
     }
 
     /** Consumes {@code data}. */

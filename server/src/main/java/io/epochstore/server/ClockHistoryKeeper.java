@@ -1,14 +1,13 @@
 package io.epochstore.server;
 
-import io.epochstore.core.format.layout.ClusterRecord;
-import io.epochstore.core.format.layout.BucketDirectory;
-import io.epochstore.objectstore.BucketRouter;
-import java.util.stream.IntStream;
 import io.epochstore.core.api.ClockPeriod;
 import io.epochstore.core.api.ContainerFactory;
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ClockRecords;
+import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.RetryPolicy;
@@ -17,6 +16,7 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.TaskScope;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,14 +40,20 @@ final class ClockHistoryKeeper implements AutoCloseable {
     private boolean historyLoaded;
 
     /** Suspends age retention on {@code containers} until they have a history. */
-    ClockHistoryKeeper(ContainerFactory containers, BucketDirectory buckets, ClusterRecord cluster, Environment environment) {
+    ClockHistoryKeeper(
+            ContainerFactory containers, BucketDirectory buckets, ClusterRecord cluster, Environment environment) {
         this.containers = containers;
         this.tasks = new TaskScope(environment.scheduler());
         this.rereader = Rereader.withBackoff(environment.withScheduler(tasks));
         // A listing of the whole store would depend on every added bucket.
-        ObjectStore store = BucketRouter.of(IntStream.range(0, cluster.bucketNames().size()).mapToObj(buckets::getBucket).toList(), tasks);
+        ObjectStore store = BucketRouter.of(
+                IntStream.range(0, cluster.bucketNames().size())
+                        .mapToObj(buckets::getBucket)
+                        .toList(),
+                tasks);
         this.records = new ClockRecords(
-                StoreSession.openStandalone(store, environment.withScheduler(tasks), RetryPolicy.BOUNDED), cluster.clusterId());
+                StoreSession.openStandalone(store, environment.withScheduler(tasks), RetryPolicy.BOUNDED),
+                cluster.clusterId());
         containers.requireClockPeriods();
     }
 
@@ -78,7 +84,11 @@ final class ClockHistoryKeeper implements AutoCloseable {
                 records.writeRecord(periods);
             }
         } catch (ObjectStoreException | CorruptObjectException failure) {
-            LOG.warn(historyLoaded ? "The clock history was not stored: {}" : "Age retention waits for the stored clock history: {}", failure.getMessage());
+            LOG.warn(
+                    historyLoaded
+                            ? "The clock history was not stored: {}"
+                            : "Age retention waits for the stored clock history: {}",
+                    failure.getMessage());
         }
     }
 }

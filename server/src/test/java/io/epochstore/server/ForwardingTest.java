@@ -1,33 +1,25 @@
 package io.epochstore.server;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBufUtil;
-import io.epochstore.protocol.v1.SubscribeResponse;
-import io.epochstore.protocol.v1.CallOpening;
-import io.epochstore.protocol.frame.FrameType;
-import io.epochstore.protocol.frame.FrameFormat;
-import io.epochstore.client.frame.MessageCodec;
-import com.google.common.net.HostAndPort;
-import com.google.common.io.LittleEndianDataInputStream;
-import com.google.common.hash.Hasher;
-import java.net.Socket;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.io.LittleEndianDataInputStream;
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
+import io.epochstore.client.frame.MessageCodec;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.frame.FrameFormat;
+import io.epochstore.protocol.frame.FrameType;
 import io.epochstore.protocol.v1.AdminResponse;
 import io.epochstore.protocol.v1.AdminServiceGrpc;
 import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendReply;
 import io.epochstore.protocol.v1.AppendRequest;
+import io.epochstore.protocol.v1.CallOpening;
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
 import io.epochstore.protocol.v1.OpenWriterItem;
 import io.epochstore.protocol.v1.OpenWriterRequest;
@@ -36,19 +28,27 @@ import io.epochstore.protocol.v1.RunMaintenanceRequest;
 import io.epochstore.protocol.v1.SealSegmentRequest;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SubscribeRequest;
+import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.SubscriptionStart;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls the owner of container 0 through the other node of a cluster. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -116,7 +116,12 @@ class ForwardingTest {
         subscription.write(createSubscribeRequest(segmentId));
 
         assertThat(subscription.read().getCrc32C()).isEqualTo(computeChecksum("3456789", 5, 3, 7));
-        assertThat(segments.read(ReadRequest.newBuilder().setSegmentId(segmentId).setOffset(3).build()).read().getCrc32C())
+        assertThat(segments.read(ReadRequest.newBuilder()
+                                .setSegmentId(segmentId)
+                                .setOffset(3)
+                                .build())
+                        .read()
+                        .getCrc32C())
                 .isEqualTo(computeChecksum("3456789", 3, 10));
         subscription.halfClose();
     }
@@ -132,9 +137,11 @@ class ForwardingTest {
         var allocator = new UnpooledByteBufAllocator(/* preferDirect= */ false);
         HostAndPort owner = HostAndPort.fromString(cluster.getNode("node-0").getAddress());
         try (var socket = new Socket(owner.getHost(), owner.getPort())) {
-            socket.getOutputStream().write(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(
-                    FrameFormat.prependPreface(allocator, FrameFormat.encodeFrame(allocator, FrameType.OPEN, opening)),
-                    FrameFormat.encodeFrame(allocator, FrameType.MESSAGE, createSubscribeRequest(segmentId)))));
+            socket.getOutputStream()
+                    .write(ByteBufUtil.getBytes(Unpooled.wrappedBuffer(
+                            FrameFormat.prependPreface(
+                                    allocator, FrameFormat.encodeFrame(allocator, FrameType.OPEN, opening)),
+                            FrameFormat.encodeFrame(allocator, FrameType.MESSAGE, createSubscribeRequest(segmentId)))));
             var input = new LittleEndianDataInputStream(socket.getInputStream());
             input.skipNBytes(FrameFormat.PREFACE.size());
             byte[] body;
@@ -144,7 +151,8 @@ class ForwardingTest {
                 input.readFully(body);
             } while (body.length == 0);
 
-            SubscribeResponse response = MessageCodec.SUBSCRIBE.responseDecoder().apply(Unpooled.wrappedBuffer(body));
+            SubscribeResponse response =
+                    MessageCodec.SUBSCRIBE.responseDecoder().apply(Unpooled.wrappedBuffer(body));
             assertThat(response.getPayload().toStringUtf8()).isEqualTo("3456789");
             assertThat(response.hasCrc32C()).isEqualTo(acceptsChecksums);
             assertThat(response.getCrc32C()).isEqualTo(acceptsChecksums ? computeChecksum("3456789", 5, 3, 7) : 0);
@@ -153,13 +161,21 @@ class ForwardingTest {
 
     private static long createSegmentWithText(String text) {
         long segmentId = cluster.createSegment(0);
-        cluster.getClient().openWriter(segmentId).join().append(ByteString.copyFromUtf8(text)).join();
+        cluster.getClient()
+                .openWriter(segmentId)
+                .join()
+                .append(ByteString.copyFromUtf8(text))
+                .join();
         return segmentId;
     }
 
     private static SubscribeRequest createSubscribeRequest(long segmentId) {
         return SubscribeRequest.newBuilder()
-                .addStarts(SubscriptionStart.newBuilder().setSubscriptionId(5).setSegmentId(segmentId).setOffset(3).setLimitOffset(Long.MAX_VALUE))
+                .addStarts(SubscriptionStart.newBuilder()
+                        .setSubscriptionId(5)
+                        .setSegmentId(segmentId)
+                        .setOffset(3)
+                        .setLimitOffset(Long.MAX_VALUE))
                 .build();
     }
 

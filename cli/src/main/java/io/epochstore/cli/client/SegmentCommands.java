@@ -1,7 +1,7 @@
 package io.epochstore.cli.client;
 
-import static java.util.Objects.requireNonNullElse;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.cli.config.Quantities;
@@ -75,7 +75,10 @@ public final class SegmentCommands {
                             description = "Fail unless the input is stored contiguously from this offset.")
                     @Nullable
                     Long expectedOffset,
-            @Option(names = "--resume", description = "Verify that the segment holds a prefix of the input from --expected-offset or 0, and append the rest.")
+            @Option(
+                            names = "--resume",
+                            description =
+                                    "Verify that the segment holds a prefix of the input from --expected-offset or 0, and append the rest.")
                     boolean resume,
             @Mixin ConnectionOptions connection,
             @Mixin ResultPrinter printer)

@@ -1,6 +1,5 @@
 package io.epochstore.cli.store;
 
-import io.epochstore.core.format.layout.ClockRecords;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.cli.output.CommandFailedException;
@@ -8,6 +7,7 @@ import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.core.format.layout.BucketRecords;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ClockRecords;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.core.format.layout.OwnerRecords;
@@ -54,9 +54,10 @@ public final class InspectCommand implements Runnable {
                             .orElseThrow(this::createNotFoundError));
                 case String key
                 when key.startsWith(ClockRecords.KEY_PREFIX) ->
-                    printContent(new ClockRecords(source.objects(), source.cluster().clusterId())
-                            .readRecord(key)
-                            .orElseThrow(this::createNotFoundError));
+                    printContent(
+                            new ClockRecords(source.objects(), source.cluster().clusterId())
+                                    .readRecord(key)
+                                    .orElseThrow(this::createNotFoundError));
                 case String key
                 when key.startsWith(OwnerRecords.KEY_PREFIX) ->
                     printContent(new OwnerRecords(

@@ -1,9 +1,9 @@
 package io.epochstore.client.frame;
 
-import io.epochstore.protocol.ResponseChecksum;
 import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.epochstore.protocol.ResponseChecksum;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

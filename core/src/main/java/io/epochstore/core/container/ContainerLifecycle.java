@@ -310,10 +310,22 @@ final class ContainerLifecycle {
             } else {
                 dispatch(new Request(
                         RequestKind.HANDOFF,
-                        current -> endEpoch(current, Phase.HANDING_OFF, onStopped),
+                        current -> endEpochWhenPrepared(current, onStopped),
                         this::onHandoffRefused));
             }
         });
+    }
+
+    /** The container serves meanwhile, and may renew its epoch or be handed off by another request. */
+    private void endEpochWhenPrepared(EpochOwner current, Consumer<EpochTransition.StoppedEpoch> onStopped) {
+        var request = new Request(
+                RequestKind.HANDOFF, latest -> endEpoch(latest, Phase.HANDING_OFF, onStopped), this::onHandoffRefused);
+        CompletableFuture<Void> prepared = current.prepareEnd();
+        if (prepared.isDone()) {
+            dispatch(request);
+        } else {
+            continueAfter(prepared, _ -> dispatch(request));
+        }
     }
 
     private void claimEpoch(TakeoverHint hint) {
@@ -548,11 +560,7 @@ final class ContainerLifecycle {
         if (current.getPlacement().logBuckets().stream().anyMatch(node.buckets()::isHealthy)) {
             var _ = transition.prefetchState(position);
         }
-        // If the log's buckets are lost, only this owner's memory has the live log, and a grant passes no payload.
-        CompletableFuture<Void> checkpointed = current.getPlacement().isLogMajorityInactive(node.buckets())
-                        && !current.getPlacement().isJournalRetired(node.buckets())
-                ? current.checkpointNow()
-                : CompletableFuture.allOf();
+        CompletableFuture<Void> checkpointed = current.prepareEnd();
         // The epoch cannot end before its journal record in flight has committed, so it serves until then.
         CompletableFuture<HandoffOffer> prepared = transition
                 .createOffer(position.epoch())

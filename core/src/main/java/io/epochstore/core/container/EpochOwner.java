@@ -67,10 +67,12 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final VersionSet versions;
     private final Publisher publisher;
     private final Checkpointer checkpointer;
+    private final HandoffCheckpoint handoffCheckpoint;
     private final SuspectIntervalRecorder suspectIntervals;
     private final BackgroundWork background;
     private final CompletableFuture<Void> journalFull = new CompletableFuture<>();
     private boolean areCheckpointsStopped;
+    private int resumeCount;
     private volatile boolean isJournalUnreachable;
 
     EpochOwner(
@@ -126,6 +128,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 config.checkpoint().maxDelay());
         checkpointer = new Checkpointer(
                 context, config.checkpoint(), state, versions, publisher, node.recoveryBudget(), node.directChunks());
+        handoffCheckpoint = new HandoffCheckpoint(context, state, checkpointer);
         var host = new EpochMaintenanceHost(context, versions, publisher, checkpointer, instance.submitCommand());
         suspectIntervals = new SuspectIntervalRecorder(context, host, commitClock);
         // A truncation in flight would keep this epoch from leaving a lost log bucket.
@@ -287,19 +290,46 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         return checkpointer.checkpointNow();
     }
 
-    /** Stops applying commands and starting checkpoints, and returns the commands that were not applied. */
+    /** Precedes {@link #stopAccepting}, so that clients wait only for the checkpoint of the last commits. */
+    CompletableFuture<Void> prepareEnd() {
+        return handoffCheckpoint.checkpointIfRequired();
+    }
+
+    /** Stops applying commands, and returns those that were not applied. Only a {@link HandoffCheckpoint} may still start. */
     List<Command<?>> stopAccepting() {
+        if (!handoffCheckpoint.isRequired()) {
+            stopCheckpoints();
+        }
+        return commands.takeUnapplied();
+    }
+
+    private void stopCheckpoints() {
         checkpointer.close();
         publisher.close();
         areCheckpointsStopped = true;
-        return commands.takeUnapplied();
+    }
+
+    /** Checkpoints the stopped log if that is required. Does not complete after {@link #resumeServing}. */
+    private CompletableFuture<Void> finishCheckpoints(int expectedResumeCount) {
+        var finished = new CompletableFuture<Void>();
+        context.executor()
+                .execute(() -> context.executeAfter(handoffCheckpoint.checkpointIfRequired(), _ -> {
+                    if (resumeCount == expectedResumeCount) {
+                        stopCheckpoints();
+                        finished.complete(null);
+                    }
+                }));
+        return finished;
     }
 
     /** Writes the open chunk, stops the log and the journal, and waits until their issued slots have committed. */
     CompletableFuture<EpochTransition.StoppedEpoch> stopWriting() {
         CompletableFuture<Void> answered = commands.drain();
         EpochLog epochLog = log.getEpochLog();
+        boolean needsCheckpoint = !areCheckpointsStopped;
+        int currentResumeCount = resumeCount;
         return CompletableFuture.allOf(answered, epochLog.stopWriting())
+                .thenCompose(_ -> needsCheckpoint ? finishCheckpoints(currentResumeCount) : CompletableFuture.allOf())
                 // A log slot may need a journal record to commit.
                 .thenCompose(_ -> context.journal().stopWriting())
                 .thenApplyAsync(
@@ -326,6 +356,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
      */
     void resumeServing() {
         areCheckpointsStopped = false;
+        resumeCount++;
         context.journal().resumeWriting();
         log.getEpochLog().resumeWriting();
         publisher.resumePublishing();
@@ -352,6 +383,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
 
     /** Unreachable buckets may be lost, and the stalled commits can end this epoch before its next periodic checkpoint. */
     void checkpointIfLogUnreachable() {
+        handoffCheckpoint.reviewWaits();
         if (isOnlyLogUnreachable()) {
             checkpointer.requestCheckpoint();
         }
@@ -376,6 +408,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     /** Fails all commands and subscriptions, and releases the epoch's memory. The caller cancels its tasks. */
     void close(ContainerException refusal) {
         appendMemory.removeHolder(this);
+        handoffCheckpoint.endWaits();
         background.close();
         checkpointer.close();
         publisher.close();

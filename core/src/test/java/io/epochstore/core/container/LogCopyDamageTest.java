@@ -25,7 +25,6 @@ import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.core.tools.inspect.StoredSegment;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -435,9 +434,7 @@ class LogCopyDamageTest {
             cluster.clearFaults();
             cluster.repairContainer(buckets);
 
-            String text = cluster.readAll(cluster.openContainer("next"), writer);
-            KnownBug.expectFailure(
-                    "bug-rejected-log-put-discards-log", () -> assertThat(text).isEqualTo("one"));
+            assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
         });
     }
 

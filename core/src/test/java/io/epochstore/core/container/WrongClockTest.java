@@ -1,13 +1,13 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.format.layout.Rereader;
-import io.epochstore.core.format.layout.ClockRecords;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.layout.ClockRecords;
+import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.SimulatedProcess;
@@ -329,7 +329,9 @@ class WrongClockTest {
             cluster.getRuntime("b").requireClockPeriods();
             Container second = cluster.openContainer("b");
             cluster.sleepMillis(60_000);
-            assertThat(cluster.getStartOffset(second, writer)).as("before the history is loaded").isZero();
+            assertThat(cluster.getStartOffset(second, writer))
+                    .as("before the history is loaded")
+                    .isZero();
 
             cluster.getRuntime("b").mergeClockPeriods(records.readLatest(Rereader.NONE));
             cluster.sleepMillis(295_000);

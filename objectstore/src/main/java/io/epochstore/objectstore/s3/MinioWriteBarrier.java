@@ -45,7 +45,9 @@ final class MinioWriteBarrier extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<?> syncObject(String key, Scheduler scheduler) {
-        return needsBarrier(key) ? client.startCall(newBarrierCall(key), scheduler) : CompletableFuture.completedFuture(null);
+        return needsBarrier(key)
+                ? client.startCall(newBarrierCall(key), scheduler)
+                : CompletableFuture.completedFuture(null);
     }
 
     @Override
@@ -63,7 +65,11 @@ final class MinioWriteBarrier extends ForwardingObjectStore {
 
     private S3Call<Boolean> newBarrierCall(String key) {
         S3Request request = client.newObjectRequest(HttpMethod.DELETE, key).putParameter("tagging", "");
-        return new S3Call<>("s3:DeleteObjectTagging, which makes a PUT on MinIO durable, of", key, request, MinioWriteBarrier::decodeBarrier);
+        return new S3Call<>(
+                "s3:DeleteObjectTagging, which makes a PUT on MinIO durable, of",
+                key,
+                request,
+                MinioWriteBarrier::decodeBarrier);
     }
 
     private static boolean decodeBarrier(FullHttpResponse response) throws IOException {

@@ -71,7 +71,9 @@ class MinioWriteBarrierTest {
         losesNextChunk = true;
 
         assertThatThrownBy(() -> createObject("chunk", isAsync))
-                .isInstanceOfSatisfying(ObjectStoreException.class, failure -> assertThat(failure.isRetryable()).isTrue());
+                .isInstanceOfSatisfying(
+                        ObjectStoreException.class,
+                        failure -> assertThat(failure.isRetryable()).isTrue());
     }
 
     @Test
@@ -137,7 +139,8 @@ class MinioWriteBarrierTest {
             exchange.getResponseHeaders().set("Server", serverName);
             if (exchange.getRequestMethod().equals("PUT")) {
                 exchange.sendResponseHeaders(handlePut(key), -1);
-            } else if (storedKeys.contains(key) && exchange.getRequestURI().getQuery().startsWith("tagging")) {
+            } else if (storedKeys.contains(key)
+                    && exchange.getRequestURI().getQuery().startsWith("tagging")) {
                 if (barrierStatus == 204) {
                     commitErasureSet(key);
                 }
@@ -164,6 +167,8 @@ class MinioWriteBarrierTest {
     }
 
     private void commitErasureSet(String key) {
-        storedKeys.stream().filter(other -> (other.hashCode() - key.hashCode()) % ERASURE_SET_COUNT == 0).forEach(durableKeys::add);
+        storedKeys.stream()
+                .filter(other -> (other.hashCode() - key.hashCode()) % ERASURE_SET_COUNT == 0)
+                .forEach(durableKeys::add);
     }
 }

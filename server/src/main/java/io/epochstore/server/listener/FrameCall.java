@@ -46,7 +46,12 @@ public final class FrameCall {
     private boolean closed;
 
     /** {@code progressListener} runs when a socket that was full has accepted bytes. */
-    FrameCall(FrameSocket socket, CallControl control, CallAccess access, boolean acceptsChecksums, Runnable progressListener) {
+    FrameCall(
+            FrameSocket socket,
+            CallControl control,
+            CallAccess access,
+            boolean acceptsChecksums,
+            Runnable progressListener) {
         this.socket = socket;
         this.control = control;
         this.access = access;

@@ -284,10 +284,11 @@ public final class FrameConnection {
                 socket.getTlsSession(),
                 socket.getRemoteAddress());
         CallAccess access = gateway.admitCall(start, callMemory);
-        var call = new FrameCall(socket, new CallControl(callMemory, aborter), access, opening.getAcceptsChecksums(), () -> {
-            clientResponsive = true;
-            resumeInput();
-        });
+        var call = new FrameCall(
+                socket, new CallControl(callMemory, aborter), access, opening.getAcceptsChecksums(), () -> {
+                    clientResponsive = true;
+                    resumeInput();
+                });
         active = new ActiveCall(
                 call,
                 method.handlerFactory().apply(call),

@@ -15,9 +15,9 @@ public record ClockHistoryExchange(ContainerFactory containers, JoinTransport de
         return delegate.requestVerification(verifier, request).thenApply(response -> {
             // A member that has no history yet leaves this node to read the stored one.
             if (response.getClockPeriodsCount() > 0) {
-            containers.mergeClockPeriods(response.getClockPeriodsList().stream()
-                    .map(period -> new ClockPeriod(period.getEndAgeMillis(), period.getTimeMillis()))
-                    .toList());
+                containers.mergeClockPeriods(response.getClockPeriodsList().stream()
+                        .map(period -> new ClockPeriod(period.getEndAgeMillis(), period.getTimeMillis()))
+                        .toList());
             }
             return response;
         });

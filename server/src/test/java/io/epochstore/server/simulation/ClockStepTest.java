@@ -1,7 +1,5 @@
 package io.epochstore.server.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.client.RetentionPolicy;
@@ -10,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ClockStepTest {
     private static final Duration MAX_AGE = Duration.ofMinutes(2);
@@ -98,7 +98,8 @@ final class ClockStepTest {
             appendExpiringBytes(run, segmentId, Duration.ofMinutes(7));
             Duration uptime = Duration.ofSeconds(130);
             if (nodesSeeStep) {
-                hosts.forEach(host -> cluster.getNode(host).getEndpoint().process().setClockSkew(CLOCK_STEP));
+                hosts.forEach(
+                        host -> cluster.getNode(host).getEndpoint().process().setClockSkew(CLOCK_STEP));
                 cluster.getStore().setClockSkew(CLOCK_STEP);
             }
 
@@ -106,13 +107,15 @@ final class ClockStepTest {
                 run.getScheduler().sleep(uptime);
                 hosts.forEach(host -> cluster.getNode(host).kill());
                 cluster.getStore().setClockSkew(CLOCK_STEP);
-                hosts.forEach(host -> cluster.startNode(host, host).getEndpoint().process().setClockSkew(CLOCK_STEP));
+                hosts.forEach(host ->
+                        cluster.startNode(host, host).getEndpoint().process().setClockSkew(CLOCK_STEP));
             }
 
             run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
                 for (int round = 0; round < 2; round++) {
                     scheduler.sleep(Duration.ofSeconds(150));
-                    startOffsets.add(scheduler.await(client.getSegmentInfo(segmentId)).startOffset());
+                    startOffsets.add(
+                            scheduler.await(client.getSegmentInfo(segmentId)).startOffset());
                 }
             }));
         });

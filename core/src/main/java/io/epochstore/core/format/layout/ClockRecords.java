@@ -36,7 +36,7 @@ public final class ClockRecords {
             String key = records.formatKey(number);
             try {
                 return rereader.rereadOnFailure(() -> readRecord(key)
-                        .orElseThrow(() -> new CorruptObjectException(key, "it is absent, but was listed")))
+                                .orElseThrow(() -> new CorruptObjectException(key, "it is absent, but was listed")))
                         .periods();
             } catch (CorruptObjectException damage) {
                 if (damage.isRefused()) {
@@ -51,19 +51,28 @@ public final class ClockRecords {
     /** Stores {@code periods}, unless a concurrent writer takes the next number, and deletes the oldest records. */
     public void writeRecord(List<ClockPeriod> periods) {
         List<Integer> numbers = records.listNumbers();
-        var body = new BinaryWriter().writeList(periods, (period, writer) -> writer.writeVarLong(period.endAgeMillis()).writeLong(period.timeMillis()));
+        var body = new BinaryWriter()
+                .writeList(
+                        periods,
+                        (period, writer) ->
+                                writer.writeVarLong(period.endAgeMillis()).writeLong(period.timeMillis()));
         records.createIfAbsent(numbers.isEmpty() ? 1 : numbers.getLast() + 1, body);
         int obsoleteCount = Math.clamp(numbers.size() + 1L - KEPT_RECORD_COUNT, 0, ObjectStore.MAX_DELETE_KEYS);
         if (obsoleteCount > 0) {
             // The next writer lists and deletes any key that fails here.
-            var _ = records.objects().delete(numbers.stream().limit(obsoleteCount).map(records::formatKey).toList());
+            var _ = records.objects()
+                    .delete(numbers.stream()
+                            .limit(obsoleteCount)
+                            .map(records::formatKey)
+                            .toList());
         }
     }
 
     /** Reads and verifies the record at {@code key}, or returns empty if it is absent. */
     public Optional<History> readRecord(String key) {
         return records.readBody(key).map(body -> {
-            var history = new History(body.readList(reader -> new ClockPeriod(reader.readVarLong(), reader.readLong())));
+            var history =
+                    new History(body.readList(reader -> new ClockPeriod(reader.readVarLong(), reader.readLong())));
             body.expectEnd();
             return history;
         });

@@ -1,10 +1,10 @@
 package io.epochstore.core.format.layout;
 
-import java.util.List;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.BinarySearch;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntPredicate;

@@ -1,11 +1,10 @@
 package io.epochstore.core.maintenance.retention;
 
-import java.util.stream.IntStream;
-import java.util.Comparator;
 import io.epochstore.core.api.ClockPeriod;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.runtime.Clock;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Remembers the forward steps of a node's wall clock, so that age does not advance faster than the monotonic clock. That is
@@ -94,10 +94,12 @@ public final class WallClockHistory {
         List<Map.Entry<Long, Long>> periods = List.copyOf(offsetsByEndMillis.entrySet());
         int index = IntStream.range(0, periods.size() - 2)
                 .boxed()
-                .min(Comparator.comparingLong(first -> periods.get(first + 1).getValue() - periods.get(first).getValue()))
+                .min(Comparator.comparingLong(first ->
+                        periods.get(first + 1).getValue() - periods.get(first).getValue()))
                 .orElseThrow();
         long nextEndMillis = periods.get(index + 1).getKey();
-        offsetsByEndMillis.put(nextEndMillis, offsetsByEndMillis.remove(periods.get(index).getKey()));
+        offsetsByEndMillis.put(
+                nextEndMillis, offsetsByEndMillis.remove(periods.get(index).getKey()));
     }
 
     /** Makes the history report no periods and no age until {@link #mergePeriods} is called. */

@@ -25,7 +25,8 @@ class WallClockHistoryTest {
             assertThat(history.getPeriods()).hasSize(WallClockHistory.MAX_PERIOD_COUNT);
             for (ClockPeriod period : periods) {
                 long expectedMillis = period.timeMillis() - period.endAgeMillis();
-                assertThat(history.findMinTimeMillis(period.endAgeMillis())).isBetween(expectedMillis - 100, expectedMillis);
+                assertThat(history.findMinTimeMillis(period.endAgeMillis()))
+                        .isBetween(expectedMillis - 100, expectedMillis);
             }
         });
     }

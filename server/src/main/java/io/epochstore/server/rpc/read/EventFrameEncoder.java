@@ -1,9 +1,9 @@
 package io.epochstore.server.rpc.read;
 
-import io.epochstore.protocol.ResponseChecksum;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.frame.FrameFormat;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.server.listener.FrameCall;
@@ -113,7 +113,9 @@ final class EventFrameEncoder implements SubscriptionSink {
         ByteBuf encode(FrameCall call) {
             int bodyBytes = Integer.BYTES + eventCount * FrameFormat.EVENT_RECORD_BYTES + errors.size() + payloadBytes;
             ByteBuf frame = call.acceptsChecksums()
-                    ? call.allocateResponse(2 * Integer.BYTES + bodyBytes).writeIntLE(FrameFormat.CHECKSUM_MARKER).writeIntLE(0)
+                    ? call.allocateResponse(2 * Integer.BYTES + bodyBytes)
+                            .writeIntLE(FrameFormat.CHECKSUM_MARKER)
+                            .writeIntLE(0)
                     : call.allocateResponse(bodyBytes);
             frame.writeIntLE(eventCount);
             recordWords.build().forEach(frame::writeLongLE);

@@ -1,12 +1,12 @@
 package io.epochstore.server.rpc.read;
 
-import io.epochstore.protocol.v1.SubscriptionEvent;
-import io.epochstore.protocol.ResponseChecksum;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
+import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SubscribeResponse;
+import io.epochstore.protocol.v1.SubscriptionEvent;
 import io.epochstore.server.listener.PrechargedResponse;
 import io.grpc.Drainable;
 import io.grpc.KnownLength;
@@ -36,9 +36,15 @@ record PayloadResponse(MessageLite fields, int payloadFieldNumber, List<ByteBuf>
 
     /** Returns a response of {@code Read} with its checksum. */
     static PayloadResponse ofRead(long offset, long endOffset, List<ByteBuf> data) {
-        ReadResponse fields = ReadResponse.newBuilder().setOffset(offset).setEndOffset(endOffset).build();
+        ReadResponse fields = ReadResponse.newBuilder()
+                .setOffset(offset)
+                .setEndOffset(endOffset)
+                .build();
         return new PayloadResponse(
-                fields.toBuilder().setCrc32C(finishChecksum(ResponseChecksum.startRead(fields), data)).build(), data);
+                fields.toBuilder()
+                        .setCrc32C(finishChecksum(ResponseChecksum.startRead(fields), data))
+                        .build(),
+                data);
     }
 
     /** Returns a response of {@code Subscribe} with its checksum. */
