@@ -1,4 +1,4 @@
-# The offsets of a lost last log chunk are reused (open)
+# The offsets of a lost last log chunk are reused
 
 **Found by** a model's review of damage handling, and reproduced by an independent model tester.
 
@@ -18,4 +18,6 @@ record did pass the test below: the successor reported the loss. It kept no byte
 the PUTs and two more round trips, and stopped appends at the first delayed journal PUT. 22 of 482 other container and lost-tail tests failed. Some only assume a layout, but others bound the append latency under throttling and on a
 saturated network, the stall of a handoff, and the backlogs under frequent handoffs. It was dropped, since three log buckets keep the bytes too.
 
-**Test.** `LostTailTest.offsetOfAnUnreportedLastLogChunkIsNotReused`, an expected failure.
+**Fix.** The second synchronous write goes to ZooKeeper: [the witness](witness.md). The successor reports the lost key, and reuses no offset. The bytes stay lost.
+
+**Tests.** `LostTailTest.offsetOfAnUnreportedLastLogChunkIsNotReused` and `takeoverDoesNotOvertakeTheRepairOfAnUnreportedLastLogChunk`, `WitnessScenarioTest`.

@@ -21,7 +21,8 @@ A lost tail without any survivor is now detected too, from 33 log or 10 journal 
 
 **Rejected.** Denser probes miss a survivor between two of them. The log cannot record the journal's progress, since an outdated journal leads to collected log slots.
 
-**Still open.** A run is missed if the store also loses its progress records: the journal from the first such record on, or the markers.
+**Third fix.** A run was still missed if the store also lost its progress records: the journal from the first such record on, or the markers.
+[The witness](witness.md) gives the exact ends of both sequences. The proof below holds only for a contender that asks nothing but the store.
 
 **Proof that only a full scan closes that.** Suppose a contender reads fewer than all keys that the owner may have written. Let the owner write up to an unread one, and let the store
 lose all else from some time on. Each response then equals that of a history in which the owner crashed at that time, and in which the contender must serve. So it must list, or
@@ -37,5 +38,5 @@ each, and `fsck` made two table lookups for each of their marks. It now makes no
 
 It also took a 403 for the next epoch record as damage, and then deleted the proofs; an independent model tester saw that in the code. Those slots now stay marked.
 
-**Tests.** `LostTailTest`, with an expected failure for the open part; `JournalProgressTest`; `JournalLossTest`; `model/lost_run.pml` and `model/run_detection.pml`;
+**Tests.** `LostTailTest`; `WitnessedTakeoverTest`; `JournalProgressTest`; `JournalLossTest`; `model/lost_run.pml` and `model/run_detection.pml`;
 the mutants `collect-loss-proof`, `log-ignores-recorded-offset` and `skip-progress-markers`.

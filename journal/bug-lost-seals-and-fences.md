@@ -1,4 +1,4 @@
-# A fenced owner acknowledges after the loss of its seals and fences (open)
+# A fenced owner acknowledges after the loss of its seals and fences
 
 **Found by** the developers, in `model/seal_overwrite.pml` (`UNSAFE_TWO_FENCES_LOST`).
 
@@ -12,4 +12,6 @@ history without a takeover, in which the owner must acknowledge. Only a witness 
 
 **Rejected.** A read of the next epoch's record raises the number of losses by one. It makes each commit depend on one more bucket, whose outage three log buckets must survive.
 
-**Test.** `SealOverwriteTest.fencedOwnerAcknowledgesNothingAfterTheLossOfAllLogSealsAndFences`, an expected failure.
+**Fix.** A contender revokes the epoch in [the witness](witness.md), whose conditional write every commit needs, with one log copy or three.
+
+**Test.** `SealOverwriteTest.fencedOwnerAcknowledgesNothingAfterTheLossOfAllLogSealsAndFences`, `WitnessScenarioTest`.

@@ -1,4 +1,4 @@
-# Two lost objects permit two owners of one epoch (partly open)
+# Two lost objects permit two owners of one epoch
 
 **Found by** a model's review, and reproduced in a model and a simulated test.
 
@@ -16,7 +16,7 @@ the claimant now repeats the reads, one at a time, in the order in which the key
 
 **Cost.** Up to three GETs for each claim or handoff, in the round of that PUT. After a slow round, up to three more GETs and rounds.
 
-**Still open.**
+**Third fix.** A claimant records its claim in [the witness](witness.md), which accepts one for each epoch. That closes these cases, which no read of the store can:
 
 - *An owner that has written nothing else.* Without the two objects, the store is exactly as before the claim. No request can distinguish the two cases, and a
   contender must succeed in the first. A third object would only move the limit to three losses.
@@ -29,4 +29,4 @@ Records of formats 1 and 2 have no confirmation, but no contender for them remai
 
 **Tests.** `LogLossTest.secondClaimantDoesNotServeAnEpochThatHasAcknowledgedAppends` and `claimantWhoseFirstJournalSlotIsDelayedDoesNotServeAUsedEpoch`,
 `model/used_epoch.pml`, and the mutants `serve-used-epoch` and `trust-slow-claim-round`.
-The expected failure is `LogLossTest.secondClaimantDoesNotServeAfterTheLossOfTheRecordAndItsFirstJournalSlot`.
+The third fix has `LogLossTest.secondClaimantDoesNotServeAfterTheLossOfTheRecordAndItsFirstJournalSlot`.

@@ -7,14 +7,14 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Entry | Verdict | Evidence or reason |
 |---|---|---|
 | **Lost data** | | |
-| Lost last log chunk | [Open](bug-lost-last-log-chunk.md) | Reproduced. Three log buckets prevent it |
+| Lost last log chunk | [Detected](bug-lost-last-log-chunk.md) | The witness reports it. Three log buckets keep the bytes |
 | Recent copy serves after a crash of all nodes | Partly open | [Fixed](bug-outdated-copy-serves.md) at another endpoint, [open](bug-snapshot-at-original-endpoint.md) at the original's URI |
 | Old copy serves with an empty ZooKeeper | Partly open | The same two files |
 | Cluster on a copy uses the original's added buckets | Partly open | [Fixed](bug-snapshot-uses-original-buckets.md), [except at the original's URI](bug-snapshot-at-original-endpoint.md) |
-| Lost permanent log seal | [Fixed](bug-lost-log-seal.md) | Also [with a second loss in the journal](bug-lost-log-seal-and-journal-slot.md), and for [overwritten seals](bug-minio-read-error-overwrites-seal.md). [Open](bug-lost-seals-and-fences.md) if the fences are lost too |
-| Two owners of one epoch | [Partly open](bug-two-owners-after-two-losses.md) | Fixed if the record's bucket has a later slot of the epoch |
+| Lost permanent log seal | [Fixed](bug-lost-log-seal.md) | Also [with a second loss in the journal](bug-lost-log-seal-and-journal-slot.md), and for [overwritten seals](bug-minio-read-error-overwrites-seal.md). [By the witness](bug-lost-seals-and-fences.md) if the fences are lost too |
+| Two owners of one epoch | [Fixed](bug-two-owners-after-two-losses.md) | By reads of later slots, and by the witness |
 | Replaced epoch record unprotects seals | [Fixed](bug-replaced-record-unprotects-seals.md) | |
-| Run of lost slots passes for the end | [Partly open](bug-lost-run-of-slots.md) | Fixed for one run of any length. Open if the records of the progress are lost too |
+| Run of lost slots passes for the end | [Fixed](bug-lost-run-of-slots.md) | By records of the progress, and by the witness |
 | Distributed MinIO passes the store check behind a proxy | [Fixed](bug-proxy-hides-distributed-minio.md) | Also if the proxy removes the headers that identify MinIO |
 | Bucket settings are checked only at start-up | [Fixed](bug-unchecked-buckets.md) | Except for a bucket that is accepted as unsafe |
 | Tools read one copy of a damaged extent | [Fixed](bug-repair-ignores-intact-copies.md) | |

@@ -32,7 +32,7 @@ public interface ContainerWitness {
 
     /**
      * Rejects all further positions of {@code epoch} and earlier epochs, and returns the last accepted position. Blocks on
-     * {@code tasks} while the witness is unavailable, unless this node has owned {@code epoch} and so knows its position.
+     * {@code tasks} while the witness cannot be read, unless this node has owned {@code epoch} and so knows its position.
      */
     TakeoverHint revokeEpoch(long epoch, Scheduler tasks);
 

@@ -65,9 +65,24 @@ public final class NodeWitness implements Witness, AutoCloseable {
             while (true) {
                 Register register = store.readRegister(containerId);
                 WitnessRecord revoked = restrictToRestore(register).withRevokedEpoch(epoch);
-                if (revoked.equals(register.content()) || store.compareAndSet(List.of(register.withContent(revoked)))) {
+                if (revoked.equals(register.content()) || tryWriteRevocation(register.withContent(revoked))) {
                     return revoked.position();
                 }
+            }
+        }
+
+        /**
+         * Returns false after a conflict. An unstable ensemble fails writes before reads, and must not stop a failover. The
+         * contender then has the position that it has read, and the record of its claim revokes the epoch later.
+         */
+        private boolean tryWriteRevocation(Register revoked) {
+            try {
+                return store.compareAndSet(List.of(revoked));
+            } catch (WitnessUnavailableException failure) {
+                if (writer.hasPausedRecently()) {
+                    throw failure;
+                }
+                return true;
             }
         }
 

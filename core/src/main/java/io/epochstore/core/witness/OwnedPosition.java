@@ -41,6 +41,10 @@ final class OwnedPosition {
         return acknowledged.restrictToRestore(restoreCount).position();
     }
 
+    boolean hasWaiters() {
+        return !waiters.isEmpty();
+    }
+
     boolean needsWrites() {
         return requested.position().isEvidence() && !rejected;
     }

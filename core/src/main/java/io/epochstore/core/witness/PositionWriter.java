@@ -41,6 +41,7 @@ final class PositionWriter {
     private record Write(
             OwnedPosition owned,
             WitnessRecord requested,
+            boolean awaited,
             @Nullable Register cached) {}
 
     private record Update(Write write, Register next) {}
@@ -164,7 +165,7 @@ final class PositionWriter {
         unwritten.removeIf(owned -> closed || !owned.needsWrites());
         List<Write> batch = new ArrayList<>();
         for (OwnedPosition owned : Iterables.limit(unwritten, MAX_BATCH_SIZE)) {
-            batch.add(new Write(owned, owned.getRequested(), owned.getCachedRegister()));
+            batch.add(new Write(owned, owned.getRequested(), owned.hasWaiters(), owned.getCachedRegister()));
             // Only a successful write shows the register's next version.
             owned.setCachedRegister(null);
         }
@@ -203,7 +204,7 @@ final class PositionWriter {
         }
     }
 
-    /** Returns empty, and fails the waiting commits, if the register rejects the claim. Blocks. */
+    /** Returns empty if no write is needed, or if the register rejects the claim, which fails the waiting commits. Blocks. */
     private Optional<Update> prepareUpdate(Write write) {
         Register register = write.cached();
         if (register == null) {
@@ -216,8 +217,11 @@ final class PositionWriter {
             runLocked(completions -> write.owned().rejectClaim(write.requested(), completions));
             return Optional.empty();
         }
-        return Optional.of(
-                new Update(write, register.withContent(register.content().withPosition(restoreCount, position))));
+        WitnessRecord next = register.content().withPosition(restoreCount, position);
+        // A read may be outdated, so it releases no commit.
+        return write.awaited() || !next.equals(register.content())
+                ? Optional.of(new Update(write, register.withContent(next)))
+                : Optional.empty();
     }
 
     private void onResponse(List<Update> updates, boolean written) {

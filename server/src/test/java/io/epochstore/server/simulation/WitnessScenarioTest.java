@@ -1,0 +1,178 @@
+package io.epochstore.server.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.RequestRefusedException;
+import io.epochstore.client.SegmentWriter;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.SealSegmentRequest;
+import io.epochstore.protocol.v1.SegmentResponse;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.simulation.SimulatedZooKeeper.Snapshot;
+import io.epochstore.simulator.SimulatedProcess;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Losses of objects in the simulated cluster, which only a record outside the store exposes. */
+class WitnessScenarioTest {
+    /** One client with a writer of one segment. Its methods run on the client's task. */
+    private record Scenario(
+            ClusterSimulation run, EpochstoreClient client, Scheduler scheduler, long segmentId, SegmentWriter writer) {
+        long append(String text) {
+            return scheduler.await(writer.append(text.getBytes(UTF_8))).offset();
+        }
+
+        long readLength() {
+            return scheduler.await(client.getSegmentInfo(segmentId)).length();
+        }
+
+        int getContainerId() {
+            return Routing.getContainerOfSegment(segmentId);
+        }
+
+        String getOwner() {
+            AssignmentObserver assignments = run.getCluster().getAssignments();
+            return assignments.getHost(
+                    assignments.getAssignment().getContainers(getContainerId()).getOwner());
+        }
+
+        Map<String, byte[]> getObjects() {
+            return run.getCluster().getStore().getBackingStore().getObjects();
+        }
+
+        LogKey findLastLogSlot() {
+            return getObjects().keySet().stream()
+                    .flatMap(key -> ChunkKey.parse(key).stream())
+                    .filter(key -> key instanceof LogKey && key.containerId() == getContainerId())
+                    .map(LogKey.class::cast)
+                    .max(Comparator.comparingLong(LogKey::epoch).thenComparingLong(LogKey::offset))
+                    .orElseThrow();
+        }
+
+        /** Keeps the current owner's log live, so that a takeover needs all of it. */
+        void blockCheckpoints() {
+            String owner = getOwner();
+            run.getCluster()
+                    .getStore()
+                    .setFaultInjector(request -> request.clientName().equals(owner)
+                                    && request.operation() == StoreRequest.Operation.CREATE
+                                    && request.key().contains("/table/")
+                            ? new StoreFault.Hold(new CompletableFuture<>())
+                            : new StoreFault.None());
+        }
+
+        void assertRefused(ErrorReason expectedReason, CompletableFuture<?> call) {
+            assertThatThrownBy(() -> scheduler.await(call))
+                    .isInstanceOfSatisfying(
+                            RequestRefusedException.class,
+                            refusal -> assertThat(refusal.getReason()).isEqualTo(expectedReason));
+        }
+
+        /** Crashes the owner and removes its last log chunk, which must stop the container until it is put back. */
+        void assertLostTailIsReported() {
+            long length = readLength();
+            var _ = run.crashNode(getOwner());
+            String key = findLastLogSlot().format();
+            byte[] content = getObjects().remove(key);
+
+            assertRefused(ErrorReason.DATA_CORRUPTED, client.getSegmentInfo(segmentId));
+
+            getObjects().put(key, content);
+            assertThat(readLength()).isEqualTo(length);
+        }
+    }
+
+    private static void runScenario(long seed, Consumer<Scenario> script) {
+        History history = ClusterSimulation.runScript(
+                seed,
+                3,
+                run -> run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
+                    long segmentId =
+                            scheduler.await(client.createSegment("witnessed")).segmentId();
+                    SegmentWriter writer = scheduler.await(client.openWriter(segmentId, new UUID(0, 1)));
+                    script.accept(new Scenario(run, client, scheduler, segmentId, writer));
+                })));
+        Invariant.checkAll(history);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void lastLogChunkOfACrashedOwnerIsRequired(long seed) {
+        runScenario(seed, scenario -> {
+            scenario.append("a");
+
+            scenario.assertLostTailIsReported();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appendsDuringAnOutageOfZooKeeperAreNotDelayedAndAreRecordedAfterIt(boolean losesData) {
+        runScenario(0, scenario -> {
+            SimulatedZooKeeper zooKeeper = scenario.run().getCluster().getZooKeeper();
+            Snapshot snapshot = losesData ? Snapshot.EMPTY : zooKeeper.takeSnapshot();
+            scenario.blockCheckpoints();
+            zooKeeper.stopServer();
+
+            for (int count = 0; count < 30; count++) {
+                CompletableFuture<Duration> latency =
+                        scenario.run().measureLatency(scenario.writer().append(new byte[1]));
+                assertThat(scenario.scheduler().await(latency)).isLessThan(Duration.ofMillis(400));
+                scenario.scheduler().sleep(Duration.ofMillis(100));
+            }
+            zooKeeper.startServer(snapshot);
+            scenario.scheduler().sleep(Duration.ofSeconds(8));
+
+            scenario.assertLostTailIsReported();
+        });
+    }
+
+    /** The pause expires the owner's session, so its first requests to ZooKeeper fail. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3})
+    void pausedOwnerAcknowledgesNothingAfterTheLossOfItsSealsAndFences(long seed) {
+        runScenario(seed, scenario -> {
+            SimulatedCluster cluster = scenario.run().getCluster();
+            scenario.append("a");
+            scenario.scheduler().sleep(Duration.ofSeconds(20));
+            String owner = scenario.getOwner();
+            SimulatedProcess process = cluster.getNode(owner).getEndpoint().process();
+            process.pause();
+            scenario.scheduler().sleep(Duration.ofSeconds(15));
+            assertThat(scenario.getOwner()).isNotEqualTo(owner);
+            assertThat(scenario.getObjects().keySet().removeIf(key -> key.contains("/fence/")))
+                    .isTrue();
+            scenario.getObjects().remove(scenario.findLastLogSlot().format());
+
+            Future<SegmentResponse> response = SegmentServiceGrpc.newFutureStub(cluster.openChannel(
+                            scenario.run().getWorkload().getClientEndpoints().getFirst(),
+                            SimulatedCluster.getAddress(owner),
+                            new Connection.Timeouts(Duration.ofMinutes(1), Duration.ofMinutes(1))))
+                    .sealSegment(SealSegmentRequest.newBuilder()
+                            .setSegmentId(scenario.segmentId())
+                            .build());
+            scenario.scheduler().sleep(Duration.ofSeconds(1));
+            process.resume();
+            scenario.scheduler().sleep(Duration.ofSeconds(10));
+
+            assertThat(response.resultNow().getError().getReason())
+                    .isIn(ErrorReason.OUTCOME_UNKNOWN, ErrorReason.NOT_OWNER);
+        });
+    }
+}
