@@ -8,8 +8,10 @@ public enum HeapShare {
     MUTATIONS(9),
     /** The segment, name and writer rows that mutations have used. */
     ROWS(3),
-    /** The plans of checkpoints, and the rows and table chunks of publications and merges. */
+    /** The rows and table chunks of publications and merges. */
     TABLE_WRITES(3),
+    /** The plans and extents of checkpoints that are uploading. */
+    CHECKPOINTS(2),
     /** The table blocks that cache misses are fetching. */
     TABLE_READS(1),
     /** Takeovers, and the headers of inherited logs until their checkpoint. */
@@ -21,7 +23,7 @@ public enum HeapShare {
     /** The tasks of catch-ups and of read-ahead, whose number the read path limits. */
     READ_TASKS(1),
     /** Fixed structures, and room for allocation. */
-    UNBUDGETED(5);
+    UNBUDGETED(3);
 
     private static final int TOTAL_WEIGHT =
             Arrays.stream(values()).mapToInt(share -> share.weight).sum();

@@ -123,6 +123,7 @@ public final class ContainerRuntime implements ContainerFactory {
                 new BlockCache(memory.blockCacheBytes()),
                 new RowCacheBudget(memory.rowCacheBytes()),
                 MemoryBudget.createStandalone(memory.tableWriteBytes()),
+                MemoryBudget.createStandalone(memory.getCheckpointBytes()),
                 new TakeoverBudget(memory.takeoverBytes()),
                 schedulers,
                 new BatchBudget(config.gc()),

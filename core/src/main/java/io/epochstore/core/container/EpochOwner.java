@@ -127,7 +127,14 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 node.tableWriteBudget(),
                 config.checkpoint().maxDelay());
         checkpointer = new Checkpointer(
-                context, config.checkpoint(), state, versions, publisher, node.recoveryBudget(), node.directChunks());
+                context,
+                config.checkpoint(),
+                state,
+                versions,
+                publisher,
+                node.recoveryBudget(),
+                node.checkpointBudget(),
+                node.directChunks());
         handoffCheckpoint = new HandoffCheckpoint(context, state, checkpointer);
         var host = new EpochMaintenanceHost(context, versions, publisher, checkpointer, instance.submitCommand());
         suspectIntervals = new SuspectIntervalRecorder(context, host, commitClock);

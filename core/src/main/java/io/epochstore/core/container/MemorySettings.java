@@ -71,6 +71,11 @@ public record MemorySettings(
                 HeapShare.TAKEOVERS.computeBytes(heapBytes));
     }
 
+    /** Returns the budget of {@link HeapShare#CHECKPOINTS}. */
+    public long getCheckpointBytes() {
+        return tableWriteBytes * 2 / 3;
+    }
+
     public MemorySettings withAppendBytes(long newAppendBytes) {
         return new MemorySettings(
                 poolBytes,

@@ -42,6 +42,7 @@ record NodeResources(
         BlockCache blockCache,
         RowCacheBudget rowCacheBudget,
         MemoryBudget tableWriteBudget,
+        MemoryBudget checkpointBudget,
         TakeoverBudget takeoverBudget,
         StoreSchedulers schedulers,
         BatchBudget gcBudget,

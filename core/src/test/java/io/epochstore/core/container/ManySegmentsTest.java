@@ -29,7 +29,7 @@ class ManySegmentsTest {
             /* compactionBytes= */ MAX_SCAN_SEGMENTS * 3072,
             1 << 24,
             1 << 24,
-            /* tableWriteBytes= */ MAX_CHECKPOINT_SEGMENTS * 512));
+            /* tableWriteBytes= */ MAX_CHECKPOINT_SEGMENTS * 768));
 
     @Test
     void checkpointCoversNoMoreSegmentsThanItsBudgetHolds() {

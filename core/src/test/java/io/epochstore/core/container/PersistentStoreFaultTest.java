@@ -174,7 +174,7 @@ class PersistentStoreFaultTest {
                 1 << 20,
                 1 << 20,
                 1 << 24));
-        TestCluster.runScenario(config, 1, cluster -> {
+        TestCluster.runScenario(config, 12, cluster -> {
             Container unreachable = cluster.openContainer("a");
             Container healthy = cluster.createContainer("a", TestCluster.CONTAINER_ID + 1);
             cluster.await(healthy.open(TakeoverHint.NONE));
@@ -203,8 +203,15 @@ class PersistentStoreFaultTest {
 
             assertThat(compaction).isDone();
             cluster.clearFaults();
-            cluster.await(blockedCompaction);
             cluster.await(compaction);
+            // The request ends with a retryable refusal if its next scan needs no GET. A client then repeats it.
+            cluster.environment.scheduler().awaitCompletion(blockedCompaction);
+            if (blockedCompaction.isCompletedExceptionally()) {
+                cluster.assertFailure(ErrorCode.OVERLOADED, blockedCompaction);
+                cluster.sleepMillis(60_000);
+                cluster.await(unreachable.compactNow());
+            }
+            assertThat(cluster.findKeys("/segment/")).hasSize(2);
         });
     }
 

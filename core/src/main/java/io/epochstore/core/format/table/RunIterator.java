@@ -26,14 +26,18 @@ final class RunIterator extends AbstractIterator<Row> {
 
     private static final int READ_AHEAD_GROWTH = 4;
 
+    /** Later blocks of a scan bypass the cache, in which they would displace the rows that appends need. */
+    private static final int MAX_CACHED_BLOCKS = 64;
+
     private final BlockLoader loader;
     private final Scheduler scheduler;
     private final List<TableChunkDescriptor> chunks;
     private final KeyBound start;
     private final KeyBound end;
-    private final CacheMode cacheMode;
     private final int maxReadAheadBlocks;
     private final CompletableFuture<Integer> firstChunkSearch;
+    private CacheMode cacheMode;
+    private int blockCount;
     private int chunkIndex;
     private int nextReadAheadBlocks;
     private @Nullable CompletableFuture<Window> nextChunkLoad;
@@ -75,6 +79,8 @@ final class RunIterator extends AbstractIterator<Row> {
                     return endOfData();
                 }
                 blocks = window.blocks().iterator();
+                blockCount += window.blocks().size();
+                cacheMode = blockCount < MAX_CACHED_BLOCKS ? cacheMode : CacheMode.NO_FILL;
             }
             rows = blocks.next().seek(start);
         }
@@ -93,9 +99,9 @@ final class RunIterator extends AbstractIterator<Row> {
                 prefetchNextChunk();
             }
             if (remainingBlocks > 0) {
-                int blockCount = Math.min(readAheadBlocks, remainingBlocks);
+                int windowBlockCount = Math.min(readAheadBlocks, remainingBlocks);
                 return scheduler.await(
-                        loader.loadWindow(chunks.get(chunkIndex), index, firstNumber, blockCount, cacheMode));
+                        loader.loadWindow(chunks.get(chunkIndex), index, firstNumber, windowBlockCount, cacheMode));
             }
         }
         if (nextChunkLoad == null) {

@@ -68,13 +68,13 @@ public final class Checkpointer implements AutoCloseable {
             VersionSet versions,
             Publisher publisher,
             MemoryBudget recoveryBudget,
+            MemoryBudget heapBudget,
             DirectChunkPolicy directChunks) {
         this.context = context;
         this.settings = settings;
         this.state = state;
         this.publisher = publisher;
-        this.uploader =
-                new CheckpointUploader(context, versions, recoveryBudget, publisher.getTableBudget(), directChunks);
+        this.uploader = new CheckpointUploader(context, versions, recoveryBudget, heapBudget, directChunks);
         this.timer = new OneShotTimer(context.executor(), this::requestCheckpoint);
     }
 

@@ -76,11 +76,6 @@ public final class Publisher implements AutoCloseable {
         this.damagePollTimer = new OneShotTimer(context.executor(), this::startDueWork);
     }
 
-    /** Returns the node's heap budget for checkpoints, publications and merges. */
-    MemoryBudget getTableBudget() {
-        return tableBudget;
-    }
-
     /** Runs {@code body} in a publication, and returns its result when its changes are durable. Thread-safe. */
     public <T> CompletableFuture<T> submitTransaction(Urgency urgency, Function<Transaction, T> body) {
         var result = new CompletableFuture<T>();

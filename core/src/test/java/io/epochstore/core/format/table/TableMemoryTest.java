@@ -59,6 +59,19 @@ class TableMemoryTest {
         });
     }
 
+    @Test
+    void longScanCachesOnlyItsFirstBlocks() {
+        TableFixture.runScenario(1, SETTINGS, fixture -> {
+            writeRows(fixture);
+            BlockCache cache = fixture.resetCache(64 << 20);
+
+            assertThat(fixture.openView().scan(new byte[0], _ -> true).count()).isEqualTo(ROW_COUNT);
+
+            assertThat(cache.sumBlockBytes())
+                    .isBetween(1L, fixture.getChunks().getFirst().sizeBytes() / 2L);
+        });
+    }
+
     private static void writeRows(TableFixture fixture) {
         var batch = new WriteBatch();
         KEYS.forEach(key -> batch.put(new Row(key, key)));
