@@ -171,7 +171,7 @@ class CompactionTest {
     /** The segments fill a chunk in 18 to 32 minutes, so every pack is mostly dead long before it is empty. */
     @Test
     void sparsePacksDoNotShrinkTheChunksOfSteadySegments() {
-        runScenario(TestConfigs.withChunkSizes(64_000, 8_000), cluster -> {
+        runScenario(TestConfigs.withoutCompression(TestConfigs.withChunkSizes(64_000, 8_000)), cluster -> {
             Container container = cluster.openContainer("a");
             List<Writer> writers = createSegments(cluster, container, 16);
             for (int minute = 1; minute <= 120; minute++) {

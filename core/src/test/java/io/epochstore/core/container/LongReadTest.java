@@ -61,33 +61,38 @@ class LongReadTest {
 
     @Test
     void replayOnSaturatedNetworkLeavesAppendsFast() {
-        runScenario(ContainerConfig.DEFAULT.withRead(new ReadSettings(100_000, 4_200_000, 128)), cluster -> {
-            Container container = cluster.openContainer("a");
-            Writer writer = cluster.createSegment(container, "truck");
-            cluster.append(container, writer.newAppend(1, "x".repeat(160 * 100_000)));
-            cluster.await(container.checkpointNow());
-            shareOneLink(cluster);
+        runScenario(
+                TestConfigs.withoutCompression(
+                        ContainerConfig.DEFAULT.withRead(new ReadSettings(100_000, 4_200_000, 128))),
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    cluster.append(container, writer.newAppend(1, "x".repeat(160 * 100_000)));
+                    cluster.await(container.checkpointNow());
+                    shareOneLink(cluster);
 
-            List<CompletableFuture<Long>> appendMillis = new ArrayList<>();
-            for (int pass = 0; pass < 13; pass++) {
-                try (RangeRead read = cluster.await(container.openRead(writer.segmentId(), 0, Long.MAX_VALUE))) {
-                    for (int part = 0; part < 160; part++) {
-                        cluster.await(read.readNext()).orElseThrow().release();
-                        Duration start = cluster.simulation.getElapsedTime();
-                        appendMillis.add(cluster.startAppend(container, writer.newAppend(appendMillis.size() + 2, "y"))
-                                .thenApply(_ -> cluster.simulation
-                                        .getElapsedTime()
-                                        .minus(start)
-                                        .toMillis()));
+                    List<CompletableFuture<Long>> appendMillis = new ArrayList<>();
+                    for (int pass = 0; pass < 13; pass++) {
+                        try (RangeRead read =
+                                cluster.await(container.openRead(writer.segmentId(), 0, Long.MAX_VALUE))) {
+                            for (int part = 0; part < 160; part++) {
+                                cluster.await(read.readNext()).orElseThrow().release();
+                                Duration start = cluster.simulation.getElapsedTime();
+                                appendMillis.add(
+                                        cluster.startAppend(container, writer.newAppend(appendMillis.size() + 2, "y"))
+                                                .thenApply(_ -> cluster.simulation
+                                                        .getElapsedTime()
+                                                        .minus(start)
+                                                        .toMillis()));
+                            }
+                        }
                     }
-                }
-            }
 
-            // A full window of 42 requests would delay both the PUT and its confirmation by 1,050 ms.
-            List<Long> sortedMillis =
-                    appendMillis.stream().map(cluster::await).sorted().toList();
-            assertThat(sortedMillis.get(sortedMillis.size() / 2)).isLessThan(750);
-        });
+                    // A full window of 42 requests would delay both the PUT and its confirmation by 1,050 ms.
+                    List<Long> sortedMillis =
+                            appendMillis.stream().map(cluster::await).sorted().toList();
+                    assertThat(sortedMillis.get(sortedMillis.size() / 2)).isLessThan(750);
+                });
     }
 
     @Test

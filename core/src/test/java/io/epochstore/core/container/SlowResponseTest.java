@@ -127,7 +127,7 @@ class SlowResponseTest {
                         ByteBufAllocator.DEFAULT,
                         TestCluster.CLUSTER,
                         "a",
-                        ContainerConfig.DEFAULT)
+                        TestConfigs.withoutCompression(ContainerConfig.DEFAULT))
                 .createContainer(TestCluster.CONTAINER_ID);
     }
 

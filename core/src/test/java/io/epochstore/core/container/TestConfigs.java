@@ -17,6 +17,11 @@ final class TestConfigs {
 
     private TestConfigs() {}
 
+    /** For a test whose repetitive payloads must keep their size in the store. */
+    static ContainerConfig withoutCompression(ContainerConfig config) {
+        return config.withSegmentChunks(config.segmentChunks().withCompressionLevel(0));
+    }
+
     static ContainerConfig withChunkSizes(int targetChunkBytes, int smallChunkBytes) {
         CompactionSettings defaults = CompactionSettings.DEFAULT;
         return ContainerConfig.DEFAULT.withCompaction(new CompactionSettings(

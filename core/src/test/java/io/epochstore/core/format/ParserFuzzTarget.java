@@ -69,6 +69,9 @@ public final class ParserFuzzTarget {
     private static final int TABLE_BLOCK_SELECTOR = PARSERS.size();
     private static final int KEY_SELECTOR = TABLE_BLOCK_SELECTOR + 1;
     private static final int FIRST_VERSION_BLOCK_SELECTOR = KEY_SELECTOR + 1;
+    private static final int COMPRESSED_EXTENT_SELECTOR = FIRST_VERSION_BLOCK_SELECTOR + 1;
+    private static final int COMPRESSED_FOOTER_SELECTOR = COMPRESSED_EXTENT_SELECTOR + 1;
+    private static final CompressedChunkFuzzer COMPRESSED_CHUNK = new CompressedChunkFuzzer(SCHEDULER);
 
     /** Reads the golden object {@code key} with its envelope replaced; {@code reader} gets the replacement's length. */
     private record Parser(String key, IntConsumer reader) {
@@ -122,6 +125,8 @@ public final class ParserFuzzTarget {
                 EPOCH_SELECTOR,
                 removeFrame(firstObjects.get(PARSERS.get(EPOCH_SELECTOR).key()))));
         seeds.add(createInput(FIRST_VERSION_BLOCK_SELECTOR, getTableBlock(firstObjects)));
+        seeds.add(createInput(COMPRESSED_EXTENT_SELECTOR, COMPRESSED_CHUNK.getExtentBytes()));
+        seeds.add(createInput(COMPRESSED_FOOTER_SELECTOR, removeFrame(COMPRESSED_CHUNK.getFooterEnvelope())));
         return seeds;
     }
 
@@ -135,7 +140,7 @@ public final class ParserFuzzTarget {
     }
 
     static void parseInput(byte[] input) {
-        int selector = (input[0] & (RAW_INPUT_FLAG - 1)) % (FIRST_VERSION_BLOCK_SELECTOR + 1);
+        int selector = (input[0] & (RAW_INPUT_FLAG - 1)) % (COMPRESSED_FOOTER_SELECTOR + 1);
         byte[] content = Arrays.copyOfRange(input, 1, input.length);
         if (selector == KEY_SELECTOR) {
             String text = new String(content, UTF_8);
@@ -145,6 +150,10 @@ public final class ParserFuzzTarget {
             parseTableBlock(Format.VERSION, content);
         } else if (selector == FIRST_VERSION_BLOCK_SELECTOR) {
             parseTableBlock(Format.FIRST_VERSION, content);
+        } else if (selector == COMPRESSED_EXTENT_SELECTOR) {
+            COMPRESSED_CHUNK.parseExtent(content);
+        } else if (selector == COMPRESSED_FOOTER_SELECTOR) {
+            COMPRESSED_CHUNK.parseFooter(addFrame(content));
         } else {
             PARSERS.get(selector).parseEnvelope((input[0] & RAW_INPUT_FLAG) == 0 ? addFrame(content) : content);
         }

@@ -11,33 +11,36 @@ import java.util.List;
 /**
  * Owns the compressed extents of one checkpoint or compaction batch, and their charge. Confined to one task.
  *
- * <p>The logical length of an extent is reserved before its compression, and what the result does not need is released after it.
+ * <p>The logical length of an extent is reserved before its compression. After it, only the result is charged.
  */
 public final class CompressionBuffers implements AutoCloseable {
     private final ExtentCodec codec;
-    private final MemoryBudget budget;
+    private final MemoryBudget reservationBudget;
+    private final MemoryBudget resultBudget;
     private final Scheduler scheduler;
     private final List<ByteBuf> blocks = new ArrayList<>();
     private long reservedBytes;
     private long usedBytes;
 
-    public CompressionBuffers(ExtentCodec codec, MemoryBudget budget, Scheduler scheduler) {
+    public CompressionBuffers(
+            ExtentCodec codec, MemoryBudget reservationBudget, MemoryBudget resultBudget, Scheduler scheduler) {
         this.codec = codec;
-        this.budget = budget;
+        this.reservationBudget = reservationBudget;
+        this.resultBudget = resultBudget;
         this.scheduler = scheduler;
     }
 
     /** Reserves {@code sizeBytes}, unless the budget lacks them. Does not block. */
     public boolean tryReserveBytes(long sizeBytes) {
-        boolean granted = budget.tryAcquire(sizeBytes, /* overdraftBytes= */ 0);
+        boolean granted = reservationBudget.tryAcquire(sizeBytes, /* overdraftBytes= */ 0);
         reservedBytes += granted ? sizeBytes : 0;
         return granted;
     }
 
-    /** Blocks until {@code sizeBytes} are reserved. It must be the first reservation, or two tasks could wait for each other. */
+    /** Blocks until {@code sizeBytes} are reserved. No other reservation may be unused, or two tasks could wait for each other. */
     public void reserveBytes(long sizeBytes) {
-        checkState(reservedBytes + usedBytes == 0, "%s bytes are already charged", reservedBytes + usedBytes);
-        budget.acquireBlocking(sizeBytes, scheduler);
+        checkState(reservedBytes == 0, "%s bytes are already reserved", reservedBytes);
+        reservationBudget.acquireBlocking(sizeBytes, scheduler);
         reservedBytes = sizeBytes;
     }
 
@@ -45,27 +48,20 @@ public final class CompressionBuffers implements AutoCloseable {
     public ExtentContent compressExtent(ExtentContent raw) {
         checkState(raw.getLength() <= reservedBytes, "%s exceed the reservation of %s bytes", raw, reservedBytes);
         ExtentContent content = codec.compressExtent(raw, scheduler).orElse(raw);
-        int storedBytes = 0;
         if (content.isCompressed()) {
             blocks.addAll(content.getSlices());
-            storedBytes = content.getStoredBytes();
+            resultBudget.charge(content.getStoredBytes());
+            usedBytes += content.getStoredBytes();
         }
         reservedBytes -= raw.getLength();
-        usedBytes += storedBytes;
-        budget.release(raw.getLength() - storedBytes);
+        reservationBudget.release(raw.getLength());
         return content;
-    }
-
-    /** Releases the reservations of the extents that were not compressed. */
-    public void releaseReservations() {
-        long sizeBytes = reservedBytes;
-        reservedBytes = 0;
-        budget.release(sizeBytes);
     }
 
     @Override
     public void close() {
         blocks.forEach(ByteBuf::release);
-        budget.release(reservedBytes + usedBytes);
+        reservationBudget.release(reservedBytes);
+        resultBudget.release(usedBytes);
     }
 }

@@ -74,10 +74,11 @@ public final class SegmentChunkEncoder {
     }
 
     public CompressionBuffers openCheckpointBuffers(Scheduler scheduler) {
-        return new CompressionBuffers(codec, checkpointBudget, scheduler);
+        return new CompressionBuffers(codec, checkpointBudget, checkpointBudget, scheduler);
     }
 
-    public CompressionBuffers openCompactionBuffers(Scheduler scheduler) {
-        return new CompressionBuffers(codec, compactionBudget, scheduler);
+    /** The results move to {@code inputBudget}, so a batch that waits for a reservation waits for no upload. */
+    public CompressionBuffers openCompactionBuffers(MemoryBudget inputBudget, Scheduler scheduler) {
+        return new CompressionBuffers(codec, compactionBudget, inputBudget, scheduler);
     }
 }

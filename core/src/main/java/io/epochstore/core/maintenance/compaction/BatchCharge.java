@@ -20,7 +20,7 @@ final class BatchCharge implements AutoCloseable {
         budget.acquireBlocking(chargedBytes.get(), scheduler);
     }
 
-    /** A response that several jobs share is free only when all of them are sent. */
+    /** A response that several jobs share is free only when all of them are sent, or copied by their compression. */
     void recordSentBytes(int sizeBytes) {
         if (unsentBytes.addAndGet(-sizeBytes) <= 0) {
             close();

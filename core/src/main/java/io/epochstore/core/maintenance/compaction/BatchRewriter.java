@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.chunk.ChunkUploads;
 import io.epochstore.core.format.chunk.ChunkUploads.UploadedChunk;
+import io.epochstore.core.format.chunk.ExtentContent;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.SegmentChunkKey;
@@ -68,18 +69,24 @@ final class BatchRewriter {
 
     /**
      * Blocks until the outputs of {@code batch} exist, and closes {@code charge}. Memory limits the rate of compaction, so
-     * the inputs are released as they are sent, and the few jobs whose upload then fails read theirs again.
+     * the inputs are released as they are compressed or sent, and the few jobs whose upload then fails read theirs again.
      */
     void uploadOutputs(CompactionBatch batch, BatchCharge charge) {
         List<Output> uploaded = new ArrayList<>();
-        try (charge) {
+        try (charge;
+                var encoder = new BatchEncoder(context, batch, budget)) {
             ChunkUploads uploads = createUploads();
             try (var inputs = new BatchInputs(context, reachability)) {
                 inputs.readContents(
                         batch,
-                        (job, content) -> uploads.startConsumingUpload(startJob(job), content, charge::recordSentBytes),
+                        (job, raw) -> {
+                            ExtentContent content = encoder.encodeOutput(job, raw);
+                            uploads.startConsumingUpload(
+                                    startJob(job), content, content.isCompressed() ? _ -> {} : charge::recordSentBytes);
+                        },
                         onCorruption);
             }
+            charge.recordSentBytes(encoder.getCompressedInputBytes());
             uploads.awaitChunks().forEach(chunk -> uploaded.add(finishJob(chunk)));
         }
         if (!startedJobs.isEmpty()) {
@@ -110,10 +117,13 @@ final class BatchRewriter {
     /** Keeps the inputs until the end. Each key gets the same content as before, in case its first upload took effect. */
     private List<UploadedChunk> repeatUploads(CompactionBatch batch) {
         try (var _ = new BatchCharge(batch, budget, context.getScheduler());
+                var encoder = new BatchEncoder(context, batch, budget);
                 var inputs = new BatchInputs(context, reachability)) {
             ChunkUploads uploads = createUploads();
             inputs.readContents(
-                    batch, (job, content) -> uploads.startUpload(startJob(job), List.of(content)), onCorruption);
+                    batch,
+                    (job, raw) -> uploads.startUpload(startJob(job), List.of(encoder.encodeOutput(job, raw))),
+                    onCorruption);
             return uploads.awaitChunks();
         }
     }

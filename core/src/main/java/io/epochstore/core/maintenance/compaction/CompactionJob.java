@@ -63,6 +63,12 @@ record CompactionJob(List<ExtentRow> inputs) {
                         > 1;
     }
 
+    /** Returns the time between the first and the last commit. */
+    long getTimeSpanMillis() {
+        return inputs.getLast().getLastCommitTimeMillis()
+                - inputs.getFirst().timeIndex().samples().getFirst().timeMillis();
+    }
+
     int getLength() {
         return Math.toIntExact(inputs.getLast().getEndOffset() - getStartOffset());
     }

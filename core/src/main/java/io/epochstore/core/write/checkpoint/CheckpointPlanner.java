@@ -13,6 +13,7 @@ import io.epochstore.core.state.epoch.EpochContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Assigns the payloads of a checkpoint to packs and segment chunks. Thread-safe. */
 record CheckpointPlanner(
@@ -48,14 +50,24 @@ record CheckpointPlanner(
         int targetBytes = Math.clamp(logMillis * PACK_BYTES_PER_LOG_MILLI, MIN_TARGET_PACK_BYTES, MAX_CHUNK_BYTES);
         List<PlannedChunk> plan = new ArrayList<>();
         List<SegmentRun> packed = SegmentRun.groupBySegment(log, contents::getIntactSections);
+        Function<SegmentRun, RetentionPolicy> getPolicy = loadPolicies(packed, log);
         List<SegmentRun> direct = directChunks.selectDirectRuns(packed, directSegmentIds);
         packed.removeAll(new HashSet<>(direct));
+        List<PlannedChunk> directPlan = new ArrayList<>();
         for (SegmentRun run : direct) {
             for (SegmentRun part : run.splitEvenly(MAX_CHUNK_BYTES)) {
-                plan.add(new PlannedChunk(versions.allocateSegmentChunkKey(part.getStart()), List.of(part)));
+                if (contents.tryPrepareDirectRun(part, getPolicy.apply(part))) {
+                    directPlan.add(new PlannedChunk(versions.allocateSegmentChunkKey(part.getStart()), List.of(part)));
+                } else {
+                    packed.add(part);
+                }
             }
         }
-        groupByLifetime(packed, log).forEach(runs -> planPacks(runs, targetBytes, plan));
+        packed.sort(Comparator.comparingLong(SegmentRun::getSegmentId)
+                .thenComparingLong(run -> run.getStart().offset()));
+        groupByLifetime(packed, getPolicy).forEach(runs -> planPacks(runs, targetBytes, plan));
+        // The packs are uploaded while the segment chunks are compressed.
+        plan.addAll(directPlan);
         return plan;
     }
 
@@ -76,20 +88,19 @@ record CheckpointPlanner(
         plan.add(new PlannedChunk(versions.allocatePackKey(), packRuns));
     }
 
-    private Collection<List<SegmentRun>> groupByLifetime(List<SegmentRun> runs, List<LogHeader> log) {
-        Map<Long, RetentionPolicy> policies =
-                loadPolicies(Lists.transform(runs, run -> run.getStart().segmentId()), log);
+    private static Collection<List<SegmentRun>> groupByLifetime(
+            List<SegmentRun> runs, Function<SegmentRun, RetentionPolicy> getPolicy) {
         SortedMap<Integer, List<SegmentRun>> groups = new TreeMap<>();
         for (SegmentRun run : runs) {
-            RetentionPolicy policy = policies.getOrDefault(run.getStart().segmentId(), RetentionPolicy.KEEP_ALL);
-            groups.computeIfAbsent(classifyLifetime(policy), _ -> new ArrayList<>())
+            groups.computeIfAbsent(classifyLifetime(getPolicy.apply(run)), _ -> new ArrayList<>())
                     .add(run);
         }
         return groups.values();
     }
 
     /** Misses the changes in earlier checkpoints that are still unpublished, which costs only space. */
-    private Map<Long, RetentionPolicy> loadPolicies(List<Long> segmentIds, List<LogHeader> log) {
+    private Function<SegmentRun, RetentionPolicy> loadPolicies(List<SegmentRun> runs, List<LogHeader> log) {
+        List<Long> segmentIds = Lists.transform(runs, SegmentRun::getSegmentId);
         Map<Long, RetentionPolicy> policies = new HashMap<>();
         try {
             context.readLatest(
@@ -107,7 +118,7 @@ record CheckpointPlanner(
                 }
             }
         }
-        return policies;
+        return run -> policies.getOrDefault(run.getSegmentId(), RetentionPolicy.KEEP_ALL);
     }
 
     /** Returns the number of {@link #LIFETIME_BOUNDS} within which {@code policy} truncates a byte. */

@@ -3,6 +3,8 @@ package io.epochstore.core.write.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.chunk.CompressionBuffers;
 import io.epochstore.core.format.chunk.ExtentContent;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.LogKey;
@@ -21,6 +23,7 @@ import io.epochstore.runtime.Parallel;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,13 +47,19 @@ final class LogContents implements AutoCloseable {
     private final Map<LogKey, LogChunk> chunks = new ConcurrentHashMap<>();
     private final Map<LogKey, SalvagedSections> salvagedSections = new ConcurrentHashMap<>();
     private final List<ByteBuf> copyBuffers = new ArrayList<>();
+    private final CompressionBuffers compressionBuffers;
+    private final Map<SegmentOffset, DirectRun> directRunsByStart = new HashMap<>();
     private long chargedBytes;
     private long inheritedBytes;
+
+    /** How a run is stored as a segment chunk. */
+    private record DirectRun(boolean isCompressible, RetentionPolicy retention) {}
 
     LogContents(EpochContext context, MemoryBudget recoveryBudget, MemoryBudget inheritedShare) {
         this.context = context;
         this.recoveryBudget = recoveryBudget;
         this.inheritedShare = inheritedShare;
+        compressionBuffers = context.chunkEncoder().openCheckpointBuffers(context.getScheduler());
     }
 
     /** Returns what the checkpoint of the inherited {@code chunk} takes from the recovery budget. */
@@ -132,14 +141,36 @@ final class LogContents implements AutoCloseable {
                 .toList();
     }
 
+    /**
+     * Prepares {@code run} for a segment chunk of its own. Returns false if its compression lacks memory: a checkpoint frees the
+     * memory of the log, so it must not wait, and compaction compresses the run if it goes to a pack.
+     */
+    boolean tryPrepareDirectRun(SegmentRun run, RetentionPolicy retention) {
+        boolean isCompressible = context.chunkEncoder().isCompressible(sliceRun(run));
+        if (isCompressible && !compressionBuffers.tryReserveBytes(run.getLength())) {
+            return false;
+        }
+        directRunsByStart.put(run.getStart(), new DirectRun(isCompressible, retention));
+        return true;
+    }
+
     /** Returns an extent for each of {@code runs}, whose bytes are valid until {@link #close}. */
     List<ExtentContent> encodeRuns(List<SegmentRun> runs) {
         ByteBuf copies = tryAllocateCopies(runs);
         List<ExtentContent> extents = new ArrayList<>(runs.size());
         for (SegmentRun run : runs) {
             List<ByteBuf> slices = copies != null && isFragmented(run) ? List.of(copyRun(run, copies)) : sliceRun(run);
+            ExtentContent raw =
+                    ExtentContent.encodeBytes(run.getSegmentId(), run.getStart().offset(), slices);
+            DirectRun direct = directRunsByStart.get(run.getStart());
             extents.add(
-                    ExtentContent.encodeBytes(run.getSegmentId(), run.getStart().offset(), slices));
+                    direct == null
+                            ? raw
+                            : context.chunkEncoder()
+                                    .assignStorageClass(
+                                            direct.isCompressible ? compressionBuffers.compressExtent(raw) : raw,
+                                            direct.retention,
+                                            run.getTimeSpanMillis()));
         }
         return extents;
     }
@@ -184,6 +215,7 @@ final class LogContents implements AutoCloseable {
     public void close() {
         chunks.values().forEach(LogChunk::close);
         copyBuffers.forEach(ByteBuf::release);
+        compressionBuffers.close();
         recoveryBudget.release(chargedBytes);
         inheritedShare.release(inheritedBytes);
     }

@@ -68,6 +68,12 @@ final class SegmentRun implements DirectChunkPolicy.Run {
         return length;
     }
 
+    /** Returns the time between the first and the last commit. */
+    long getTimeSpanMillis() {
+        return sections.getLast().header().commitTimeMillis()
+                - sections.getFirst().header().commitTimeMillis();
+    }
+
     /** Divides the run between sections into parts of similar length, which exceed {@code targetBytes} by less than a section. */
     List<SegmentRun> splitEvenly(int targetBytes) {
         int partCount = Math.ceilDiv(length, targetBytes);

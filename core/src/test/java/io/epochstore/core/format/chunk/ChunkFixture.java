@@ -66,8 +66,8 @@ final class ChunkFixture {
         MemoryBudget budget = MemoryBudget.createStandalone(Integer.MAX_VALUE);
         List<ChunkExtent> extents = new ArrayList<>();
         try (var builder = new ChunkBuilder(store, key, allocator);
-                var buffers =
-                        new CompressionBuffers(new ExtentCodec(compressor, blockBytes, allocator), budget, scheduler)) {
+                var buffers = new CompressionBuffers(
+                        new ExtentCodec(compressor, blockBytes, allocator), budget, budget, scheduler)) {
             buffers.reserveBytes(Integer.MAX_VALUE);
             for (byte[] bytes : contents) {
                 ExtentContent raw = ExtentContent.encodeBytes(

@@ -9,7 +9,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.chunk.SegmentChunkSettings;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
@@ -46,7 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single cases of damage that {@link RepairSimulationTest} does not produce. */
 class RepairTest {
-    private static final int BLOCK_BYTES = ChunkExtent.BLOCK_BYTES;
+    private static final int BLOCK_BYTES = SegmentChunkSettings.DEFAULT.blockBytes();
 
     /** A container with the segment "truck". */
     static final class Fixture {
