@@ -2,15 +2,21 @@ package io.epochstore.backup;
 
 import static io.epochstore.backup.RecordedSegment.require;
 
+import com.google.common.collect.Iterables;
 import io.epochstore.backup.TestSite.Host;
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
+import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Repository;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Pin;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Scheduler;
@@ -48,6 +54,7 @@ public final class BackupSimulation {
     private final int requestsPerStoreFault;
     private final int requestsPerProcessFault;
     private final List<RecordedSegment> segments = new ArrayList<>();
+    private final List<CompletableFuture<Void>> checks = new ArrayList<>();
     private int nextSegmentIndex;
     private boolean running = true;
 
@@ -97,14 +104,17 @@ public final class BackupSimulation {
         site.sleep(FAULT_DURATION.dividedBy(2));
         running = false;
         tasks.forEach(scheduler::await);
+        List.copyOf(checks).forEach(scheduler::await);
 
         Backup backup =
                 choices.drawElement(site.snapshotRepository().readCatalog().backups());
+        restoreSegment(backup);
         TestCluster restored = restoreBackup(backup);
         site.store.setFaultInjector(_ -> new StoreFault.None());
         verifyRestoredCluster(restored, backup);
         verifyPinsEnd();
         alternateHistories(restored);
+        List.copyOf(checks).forEach(scheduler::await);
     }
 
     private CompletableFuture<Void> repeatAction(int maxDelayMillis, Runnable action) {
@@ -169,6 +179,34 @@ public final class BackupSimulation {
         } catch (ObjectStoreException | BackupFailedException _) {
             return Optional.empty();
         }
+    }
+
+    /** Restores a random segment of {@code backup} into the running source. */
+    private void restoreSegment(Backup backup) {
+        Repository snapshot = site.snapshotRepository();
+        int containerId = choices.drawElement(source.listContainerIds());
+        List<SegmentRow> rows = StoredVersion.read(snapshot, backup, containerId)
+                .scanSegments("")
+                .toList();
+        if (rows.isEmpty()) {
+            return;
+        }
+        SegmentRow row = choices.drawElement(rows);
+        try {
+            for (int attemptCount = 0;
+                    tryCommand("restore", host -> source.restoreSegment(host, backup, containerId, row.name(), "copy"))
+                            .isEmpty();
+                    attemptCount++) {
+                require(
+                        attemptCount < MAX_RESTORE_ATTEMPTS,
+                        "RestoreCompletes: none of " + attemptCount + " attempts for a segment did");
+            }
+        } catch (ContainerException refusal) {
+            // The previous attempt was killed after its last change.
+            require(refusal.getCode() == ErrorCode.SEGMENT_EXISTS, "RestoreCompletes: " + refusal.getMessage());
+        }
+        Iterables.find(segments, segment -> segment.getName().equals(row.name()))
+                .verifyRestored(source, backup, "copy");
     }
 
     private TestCluster restoreBackup(Backup backup) {
@@ -260,7 +298,7 @@ public final class BackupSimulation {
                 || (request.key().startsWith(TestSite.REPOSITORY)
                         && request.operation() == StoreRequest.Operation.DELETE)) {
             if (choices.drawOneIn(DELETES_PER_CHECK)) {
-                scheduler.start("verify", this::verifyBackups);
+                checks.add(scheduler.forkAction("verify", this::verifyBackups));
             }
         }
     }

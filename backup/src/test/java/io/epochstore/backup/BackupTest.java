@@ -6,9 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.repository.Backup;
+import io.epochstore.core.api.AttributeKey;
+import io.epochstore.core.api.AttributeUpdate;
+import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Pin;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
@@ -281,6 +287,77 @@ class BackupTest {
             assertThat(slowRestore).isCompletedExceptionally();
             later.appendBytes(100);
             later.verifyRestored(restored, restored.createBackup());
+        });
+    }
+
+    @Test
+    void restoredSegmentHasTheOffsetsTimesAttributesSealAndPolicyOfItsOriginal() {
+        runScenario(fixture -> {
+            TestCluster cluster = fixture.cluster;
+            long originalId = fixture.segment.getId();
+            List<Long> timesMillis = new ArrayList<>();
+            for (int index = 0; index < 6; index++) {
+                timesMillis.add(fixture.site.simulation.getTimeMillis());
+                fixture.segment.appendBytes(1000);
+                fixture.site.sleep(Duration.ofMinutes(2));
+            }
+            fixture.segment.truncateTo(1500);
+            var put = new AttributeUpdate.Put(new AttributeKey(7, -3), AttributeValue.ofLongs(42));
+            cluster.callOwner(
+                    CONTAINER_ID, owner -> owner.updateAttributes(originalId, AttributeUpdate.ofPuts(List.of(put))));
+            var policy = new RetentionPolicy(Duration.ofMinutes(20).toMillis(), 0);
+            cluster.callOwner(CONTAINER_ID, owner -> owner.setRetention(originalId, policy));
+            cluster.callOwner(CONTAINER_ID, owner -> owner.sealSegment(originalId));
+            Backup backup = cluster.createBackup();
+
+            long copyId = fixture.site
+                    .runCommand("restore", host -> cluster.restoreSegment(host, backup, CONTAINER_ID, "truck", "copy"))
+                    .segmentId();
+
+            fixture.segment.verifyRestored(cluster, backup, "copy");
+            assertThat(cluster.<SegmentInfo>callOwner(CONTAINER_ID, owner -> owner.getSegmentInfo(copyId)))
+                    .isEqualTo(new SegmentInfo(copyId, "copy", 1500, 6000, true, policy));
+            assertThat(cluster.callOwner(
+                                    CONTAINER_ID,
+                                    owner -> owner.scanAttributes(
+                                            copyId, put.key().toRange(), 1))
+                            .findFirstValue())
+                    .contains(put.value());
+            cluster.callOwner(CONTAINER_ID, Container::compactNow);
+            assertThat(timesMillis.stream()
+                            .map(time ->
+                                    cluster.<Long>callOwner(CONTAINER_ID, owner -> owner.findOffset(copyId, time))))
+                    .containsExactly(1500L, 1500L, 2000L, 3000L, 4000L, 5000L);
+            assertThat(cluster.runFsck().problems()).isEmpty();
+            fixture.site.sleep(Duration.ofMillis(
+                            timesMillis.get(3) + policy.maxAgeMillis() - fixture.site.simulation.getTimeMillis())
+                    .plusMinutes(1));
+            assertThat(cluster.callOwner(CONTAINER_ID, owner -> owner.getSegmentInfo(copyId))
+                            .startOffset())
+                    .isEqualTo(4000);
+        });
+    }
+
+    @Test
+    void segmentRestoreChangesNoExistingSegment() {
+        runScenario(fixture -> {
+            fixture.appendChunks(1);
+            Backup backup = fixture.cluster.createBackup();
+            var empty = new RecordedSegment(fixture.site, fixture.cluster, CONTAINER_ID, "empty");
+            fixture.site.runCommand(
+                    "restore", host -> fixture.cluster.restoreSegment(host, backup, CONTAINER_ID, "truck", "copy"));
+
+            for (String name : List.of("truck", "empty", "copy")) {
+                assertThatThrownBy(() -> fixture.site.runCommand(
+                                "restore",
+                                host -> fixture.cluster.restoreSegment(host, backup, CONTAINER_ID, "truck", name)))
+                        .isInstanceOfSatisfying(
+                                ContainerException.class,
+                                refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.SEGMENT_EXISTS));
+            }
+
+            empty.appendBytes(1);
+            fixture.segment.verifyRestored(fixture.cluster, backup, "copy");
         });
     }
 

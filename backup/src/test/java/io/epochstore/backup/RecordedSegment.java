@@ -3,16 +3,13 @@ package io.epochstore.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.backup.repository.Backup;
-import io.epochstore.core.api.Append;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.format.layout.Checksums;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
@@ -61,29 +58,29 @@ final class RecordedSegment {
                 .generation();
     }
 
+    String getName() {
+        return name;
+    }
+
+    long getId() {
+        return segmentId;
+    }
+
     long getLength() {
         return acknowledgedLengths.lastEntry().getValue();
     }
 
     void appendBytes(int length) {
         long offset = getLength();
-        long sequence = ++lastSequence;
-        byte[] bytes = generateBytes(offset, length);
-        long storedOffset = cluster.callOwner(
+        cluster.append(
+                site.environment.scheduler(),
                 containerId,
-                owner -> owner.append(
-                                List.of(new Append(
-                                        segmentId,
-                                        WRITER_ID,
-                                        generation,
-                                        sequence,
-                                        sequence - 1,
-                                        offset,
-                                        Checksums.computeCrc32c(bytes, 0, length),
-                                        Unpooled.wrappedBuffer(bytes))),
-                                () -> {})
-                        .thenApply(outcomes -> outcomes.getFirst().getOrThrow()));
-        acknowledgedLengths.put(site.simulation.getTimeMillis(), storedOffset + length);
+                new WriterKey(segmentId, WRITER_ID),
+                generation,
+                ++lastSequence,
+                offset,
+                generateBytes(offset, length));
+        acknowledgedLengths.put(site.simulation.getTimeMillis(), offset + length);
     }
 
     void truncateTo(long offset) {
@@ -107,11 +104,16 @@ final class RecordedSegment {
 
     /** Throws unless {@code restored} has this segment as it was at some time during {@code backup}. */
     void verifyRestored(TestCluster restored, Backup backup) {
+        verifyRestored(restored, backup, name);
+    }
+
+    void verifyRestored(TestCluster restored, Backup backup, String restoredName) {
         long startMillis = backup.startTimeMillis();
         long endMillis = backup.endTimeMillis();
-        Optional<SegmentInfo> found = restored.callOwner(containerId, owner -> owner.listSegments(name, "", 1)).stream()
-                .filter(info -> info.name().equals(name))
-                .findFirst();
+        Optional<SegmentInfo> found =
+                restored.callOwner(containerId, owner -> owner.listSegments(restoredName, "", 1)).stream()
+                        .filter(info -> info.name().equals(restoredName))
+                        .findFirst();
         String label = "BackupHasEarlierOperations: segment " + name + " in backup " + backup.backupId();
         if (found.isEmpty()) {
             require(createMillis >= startMillis || requestedDeleteMillis <= endMillis, label + " is absent");

@@ -5,18 +5,23 @@ import static java.util.Objects.requireNonNull;
 import io.epochstore.backup.TestSite.Host;
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
+import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Repository;
+import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.bucket.BucketEditor;
 import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
 import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.Checksums;
 import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.core.maintenance.compaction.CompactionSettings;
 import io.epochstore.core.maintenance.gc.GcSettings;
@@ -29,6 +34,7 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
 import io.epochstore.simulator.RandomChoices;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -184,6 +190,37 @@ final class TestCluster {
         return callOwner(site.environment.scheduler(), containerId, request);
     }
 
+    /** Appends {@code bytes} exactly once, at {@code offset}. */
+    void append(
+            Scheduler caller,
+            int containerId,
+            WriterKey writer,
+            long generation,
+            long sequence,
+            long offset,
+            byte[] bytes) {
+        int crc32c = Checksums.computeCrc32c(bytes, 0, bytes.length);
+        callOwner(
+                caller,
+                containerId,
+                owner -> owner.append(
+                                List.of(new Append(
+                                        writer.segmentId(),
+                                        writer.writerId(),
+                                        generation,
+                                        sequence,
+                                        sequence - 1,
+                                        offset,
+                                        crc32c,
+                                        Unpooled.wrappedBuffer(bytes))),
+                                () -> {})
+                        .thenApply(outcomes -> outcomes.getFirst().getOrThrow()));
+    }
+
+    long drawToken() {
+        return site.choices.random().nextLong(1, Long.MAX_VALUE);
+    }
+
     @SuppressWarnings("NullAway") // Only a future of Void has no value.
     private static <T> T castResult(Optional<T> result) {
         return result.orElse(null);
@@ -234,6 +271,20 @@ final class TestCluster {
                 return buckets.getRecord();
             }
         };
+    }
+
+    SegmentRestore.Result restoreSegment(Host host, Backup backup, int containerId, String name, String newName) {
+        Scheduler scheduler = host.getEnvironment().scheduler();
+        StoredVersion version = StoredVersion.read(host.openRepository(), backup, containerId);
+        SegmentRow segment = version.scanSegments(name).findFirst().orElseThrow();
+        return new SegmentRestore(
+                        backup,
+                        version,
+                        segment,
+                        new TestSegmentTarget(this, scheduler, containerId),
+                        scheduler,
+                        new Progress())
+                .restoreSegment(newName);
     }
 
     FsckReport runFsck() {

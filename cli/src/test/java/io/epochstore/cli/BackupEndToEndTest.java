@@ -4,7 +4,9 @@ import static io.epochstore.cli.RepairEndToEndTest.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.client.AttributeUpdate;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentInfo;
@@ -41,6 +43,14 @@ class BackupEndToEndTest {
             assertThat(runCommand(0, "backup", "create", repository, store, server))
                     .startsWith("Created backup 1 ");
             runCommand(0, "container", "compact", "--all", server);
+            long originalId = cluster.client().getSegmentInfo("truck").join().segmentId();
+            for (int namespace = 0; namespace < 20; namespace++) {
+                var update = new AttributeUpdate();
+                for (int index = 0; index < 128; index++) {
+                    update.put(namespace, index, ByteString.copyFromUtf8("value-" + index));
+                }
+                cluster.client().updateAttributes(originalId, update).join();
+            }
             runCommand(0, "segment", "append", "truck", input, server);
             runCommand(0, "segment", "truncate", "truck", "5", server);
             assertThat(runCommand(0, "backup", "create", repository, store, server, "--json"))
@@ -57,6 +67,15 @@ class BackupEndToEndTest {
             assertThat(runCommand(0, "backup", "verify", repository, store)).contains("1 segments with 18.0 MB");
             assertThat(runCommand(0, "backup", "list", repository, "--segments"))
                     .isEqualToIgnoringNewLines("truck\t5\t18000000");
+
+            runCommand(ExitCodes.NOT_FOUND, "restore", repository, "--segment=absent", server);
+            runCommand(0, "restore", repository, "--segment=truck", "--as=copy", server);
+            runCommand(ExitCodes.CONFLICT, "restore", repository, "--segment=truck", "--as=copy", server);
+            long copyId = cluster.client().getSegmentInfo("copy").join().segmentId();
+            assertThat(cluster.client().read(copyId, 5, 3 * bytes.length).join().toByteArray())
+                    .isEqualTo(Bytes.concat(Arrays.copyOfRange(bytes, 5, bytes.length), bytes));
+            assertThat(cluster.client().getAttribute(copyId, 19, 0).join())
+                    .contains(ByteString.copyFromUtf8("value-0"));
 
             processes.killNodes();
             StoreUri target = root.appendPrefix("restored/");

@@ -1,13 +1,17 @@
 package io.epochstore.client;
 
+import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.AcceptRestoreRequest;
 import io.epochstore.protocol.v1.AdminResponse;
 import io.epochstore.protocol.v1.AdminServiceGrpc;
+import io.epochstore.protocol.v1.BeginImportRequest;
+import io.epochstore.protocol.v1.BeginImportResponse;
 import io.epochstore.protocol.v1.DrainNodeRequest;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.GetClusterStatusRequest;
 import io.epochstore.protocol.v1.GetClusterStatusResponse;
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
+import io.epochstore.protocol.v1.ImportMetadataRequest;
 import io.epochstore.protocol.v1.MoveContainerRequest;
 import io.epochstore.protocol.v1.MoveContainerResponse;
 import io.epochstore.protocol.v1.NodeReport;
@@ -46,6 +50,14 @@ public final class AdminClient {
                     request.toBuilder().setExpectedVersion(version).build()));
     private static final UnaryMethod<RunMaintenanceRequest, AdminResponse> RUN_MAINTENANCE =
             UnaryMethod.ofMutation(AdminServiceGrpc.getRunMaintenanceMethod(), AdminResponse::getError);
+
+    private static final UnaryMethod<BeginImportRequest, BeginImportResponse> BEGIN_IMPORT = UnaryMethod.ofMutation(
+                    AdminServiceGrpc.getBeginImportMethod(), BeginImportResponse::getError)
+            .withVersionCheck(VersionCheck.ofOverwrite((request, version) ->
+                    request.toBuilder().setExpectedVersion(version).build()));
+
+    private static final UnaryMethod<ImportMetadataRequest, AdminResponse> IMPORT_METADATA =
+            UnaryMethod.ofMutation(AdminServiceGrpc.getImportMetadataMethod(), AdminResponse::getError);
 
     private final CallDispatcher dispatcher;
     private final RoutingTable routes;
@@ -129,6 +141,23 @@ public final class AdminClient {
     /** Lists a container's objects of {@code minimumEpoch} and later (0 for all), and marks the unreferenced ones. */
     public CompletableFuture<Void> auditContainer(int containerId, long minimumEpoch) {
         return runMaintenance(containerId, RunMaintenanceRequest.Task.AUDIT, minimumEpoch);
+    }
+
+    /** Creates a segment that starts at {@code startOffset}, or finds the one that {@code creationToken} has created. Returns its id. */
+    public CompletableFuture<Long> beginImport(String name, long startOffset, long creationToken) {
+        BeginImportRequest request = BeginImportRequest.newBuilder()
+                .setName(name)
+                .setStartOffset(startOffset)
+                .setCreationToken(creationToken)
+                .build();
+        return sendRequest(() -> routes.getRouteOfName(name), BEGIN_IMPORT, request, requestTimeout)
+                .thenApply(BeginImportResponse::getSegmentId);
+    }
+
+    /** Gives a segment from {@link #beginImport} attributes and commit times, until its retention policy is first set. */
+    public CompletableFuture<Void> importMetadata(ImportMetadataRequest request) {
+        return sendToOwner(Routing.getContainerOfSegment(request.getSegmentId()), IMPORT_METADATA, request)
+                .thenAccept(response -> {});
     }
 
     public PinClient getPins() {

@@ -9,6 +9,7 @@ import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import java.util.Comparator;
+import java.util.Set;
 import java.util.zip.CRC32C;
 
 /** Maps segments to containers, and orders the routes of a container. */
@@ -26,14 +27,18 @@ public final class Routing {
 
     private static final int CONTAINER_ID_MASK = 0xFFFF;
 
+    private static final Set<String> OWNER_ADMIN_METHOD_NAMES = Set.of(
+            AdminServiceGrpc.getRunMaintenanceMethod().getFullMethodName(),
+            AdminServiceGrpc.getBeginImportMethod().getFullMethodName(),
+            AdminServiceGrpc.getImportMetadataMethod().getFullMethodName());
+
     private Routing() {}
 
     /** Returns whether {@code method} is addressed to the owner of a container. */
     public static boolean isServedByOwner(MethodDescriptor<?, ?> method) {
         return SegmentServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
                 || PinServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
-                || method.getFullMethodName()
-                        .equals(AdminServiceGrpc.getRunMaintenanceMethod().getFullMethodName());
+                || OWNER_ADMIN_METHOD_NAMES.contains(method.getFullMethodName());
     }
 
     /** Returns the container of the segment called {@code name}. Stored data depends on this function. */

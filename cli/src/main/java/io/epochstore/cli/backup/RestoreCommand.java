@@ -1,7 +1,11 @@
 package io.epochstore.cli.backup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.cli.client.ConnectionOptions;
 import io.epochstore.cli.config.BucketSafetyOption;
 import io.epochstore.cli.output.ResultPrinter;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -9,7 +13,8 @@ import picocli.CommandLine.Mixin;
 /** {@code epochstore restore}. */
 @Command(
         name = "restore",
-        description = "Restore a backup into empty buckets. Run it again to continue after an interruption.")
+        description =
+                "Restore a backup into empty buckets, or some of its segments into a running cluster. Run it again to continue after an interruption.")
 public final class RestoreCommand implements Runnable {
     @Mixin
     private RepositoryOption repositoryOption;
@@ -17,8 +22,14 @@ public final class RestoreCommand implements Runnable {
     @Mixin
     private BackupSelection selection;
 
-    @ArgGroup(exclusive = false, multiplicity = "1", heading = "To restore the cluster:%n")
-    private ClusterRestoreOptions cluster;
+    @ArgGroup(exclusive = false, heading = "To restore the cluster:%n")
+    private @Nullable ClusterRestoreOptions cluster;
+
+    @ArgGroup(exclusive = false, heading = "To restore segments:%n")
+    private @Nullable SegmentRestoreOptions segments;
+
+    @Mixin
+    private ConnectionOptions connection;
 
     @Mixin
     private BucketSafetyOption safety;
@@ -31,7 +42,13 @@ public final class RestoreCommand implements Runnable {
 
     @Override
     public void run() {
-        repositoryOption.useRepository(
-                repository -> cluster.restoreCluster(repository, selection, safety, copy, printer));
+        checkArgument((cluster == null) != (segments == null), "specify either --store or --segment");
+        repositoryOption.useRepository(repository -> {
+            if (cluster != null) {
+                cluster.restoreCluster(repository, selection, safety, copy, printer);
+            } else if (segments != null) {
+                segments.restoreSegments(repository, selection.selectBackup(repository), connection, copy, printer);
+            }
+        });
     }
 }

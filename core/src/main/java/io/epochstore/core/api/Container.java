@@ -63,6 +63,8 @@ public interface Container extends SegmentStore {
     /** Like {@link #auditNow(long)}, but waits for the audit that any owner began with {@code token}, unless that is 0. */
     CompletableFuture<Void> auditNow(long minimumEpoch, long token);
 
+    SegmentImports getImports();
+
     PinStore getPins();
 
     /** Pauses or resumes truncation by retention policies. The setting ends with this instance. */

@@ -2,6 +2,7 @@ package io.epochstore.core.container;
 
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.GcStatus;
+import io.epochstore.core.api.SegmentImports;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.maintenance.audit.Auditor;
 import io.epochstore.core.maintenance.compaction.CompactionBacklog;
@@ -13,6 +14,7 @@ import io.epochstore.core.maintenance.gc.Marker;
 import io.epochstore.core.maintenance.gc.PinRequests;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceHost;
+import io.epochstore.core.maintenance.retention.CommitTimeImport;
 import io.epochstore.core.maintenance.retention.ExpiryClock;
 import io.epochstore.core.maintenance.retention.RetentionEnforcer;
 import io.epochstore.core.maintenance.retention.TruncationGate;
@@ -84,6 +86,10 @@ final class BackgroundWork {
         marker.markAll();
         collector.collectAll();
         collector.verifyNoMarkSkipped();
+    }
+
+    void importCommitTimes(long segmentId, SegmentImports.Metadata metadata) {
+        CommitTimeImport.importTimes(context, segmentId, metadata);
     }
 
     PinRequests getPinRequests() {

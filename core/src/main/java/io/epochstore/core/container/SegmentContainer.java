@@ -19,6 +19,7 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.PinStore;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentImports;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TailListener;
 import io.epochstore.core.api.TailSession;
@@ -32,6 +33,7 @@ import io.epochstore.core.read.tail.TailSubscriber;
 import io.epochstore.core.write.command.AppendCommand;
 import io.epochstore.core.write.command.Command;
 import io.epochstore.core.write.command.CreateCommand;
+import io.epochstore.core.write.command.ImportAttributesCommand;
 import io.epochstore.core.write.command.OpenWritersCommand;
 import io.epochstore.core.write.command.RemoveWriterCommand;
 import io.epochstore.core.write.command.SegmentCommand;
@@ -69,7 +71,8 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     public CompletableFuture<SegmentInfo> createSegment(
             String name, RetentionPolicy retention, long creationToken, OptionalLong expectedVersion) {
         return getIds().convertValue(
-                        submitCommand(new CreateCommand(name, retention, creationToken, expectedVersion)),
+                        submitCommand(new CreateCommand(
+                                name, retention, creationToken, /* startOffset= */ 0, expectedVersion)),
                         getIds()::convertInfo);
     }
 
@@ -255,6 +258,37 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
             effectiveToken.compareAndSet(0, background.createAuditToken());
             background.auditNow(minimumEpoch, effectiveToken.get());
         }));
+    }
+
+    @Override
+    public SegmentImports getImports() {
+        return new SegmentImports() {
+            @Override
+            public CompletableFuture<SegmentInfo> beginImport(
+                    String name, long startOffset, long creationToken, OptionalLong expectedVersion) {
+                return getIds().convertValue(
+                                submitCommand(new CreateCommand(
+                                        name, RetentionPolicy.KEEP_ALL, creationToken, startOffset, expectedVersion)),
+                                getIds()::convertInfo);
+            }
+
+            @Override
+            public CompletableFuture<Void> importMetadata(long segmentId, Metadata metadata) {
+                var result = new CompletableFuture<Void>();
+                Futures.addCallback(
+                        getIds().convertResult(
+                                        segmentId,
+                                        submitCommand(new ImportAttributesCommand(segmentId, metadata)),
+                                        storedId -> storedId)
+                                .thenCompose(storedId -> metadata.commitTimes().isEmpty()
+                                        ? CompletableFuture.completedFuture(null)
+                                        : submitMaintenance(
+                                                background -> background.importCommitTimes(storedId, metadata))),
+                        result::complete,
+                        result::completeExceptionally);
+                return result;
+            }
+        };
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.epochstore.server.listener;
 
 import com.google.common.collect.ImmutableMap;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.v1.AdminServiceGrpc;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -19,6 +20,7 @@ public record RequestLimit(String methodName, int maxBytes) {
             SegmentServiceGrpc.getAppendMethod().getFullMethodName(), ProtocolLimits.MAX_MESSAGE_BYTES,
             SegmentServiceGrpc.getOpenWriterMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
             SegmentServiceGrpc.getSubscribeMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
+            AdminServiceGrpc.getImportMetadataMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
             HealthGrpc.getCheckMethod().getFullMethodName(), MAX_HEALTH_CHECK_BYTES);
 
     public static RequestLimit forMethod(MethodDescriptor<?, ?> method) {

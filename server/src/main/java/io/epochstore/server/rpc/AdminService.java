@@ -10,6 +10,8 @@ import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AcceptRestoreRequest;
 import io.epochstore.protocol.v1.AdminResponse;
 import io.epochstore.protocol.v1.AdminServiceGrpc;
+import io.epochstore.protocol.v1.BeginImportRequest;
+import io.epochstore.protocol.v1.BeginImportResponse;
 import io.epochstore.protocol.v1.ContainerReport;
 import io.epochstore.protocol.v1.DrainNodeRequest;
 import io.epochstore.protocol.v1.ErrorDetail;
@@ -17,6 +19,7 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.GetClusterStatusRequest;
 import io.epochstore.protocol.v1.GetClusterStatusResponse;
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
+import io.epochstore.protocol.v1.ImportMetadataRequest;
 import io.epochstore.protocol.v1.MoveContainerRequest;
 import io.epochstore.protocol.v1.MoveContainerResponse;
 import io.epochstore.protocol.v1.NodeReport;
@@ -177,6 +180,16 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 container -> startMaintenance(container, request),
                 _ -> completeCall(responses, AdminResponse.getDefaultInstance()),
                 error -> completeCall(responses, toResponse(error)));
+    }
+
+    @Override
+    public void beginImport(BeginImportRequest request, StreamObserver<BeginImportResponse> responses) {
+        new ImportCalls(router).beginImport(request, responses);
+    }
+
+    @Override
+    public void importMetadata(ImportMetadataRequest request, StreamObserver<AdminResponse> responses) {
+        new ImportCalls(router).importMetadata(request, responses);
     }
 
     private static String validateNodeId(String fieldName, String nodeId) {

@@ -34,6 +34,7 @@ final class LogCodec {
     private static final int REMOVE_WRITER = 8;
     private static final int PUT_ATTRIBUTE = 9;
     private static final int DELETE_ATTRIBUTES = 10;
+    private static final int CREATE_SEGMENT_AT_OFFSET = 19;
 
     private static final int TYPICAL_OPERATION_BYTES = 48;
 
@@ -87,11 +88,14 @@ final class LogCodec {
     static void writeControlOperation(LogOperation operation, BinaryWriter writer) {
         switch (operation) {
             case AppendData append -> throw new IllegalArgumentException(append + " is not a control operation");
-            case CreateSegment create ->
-                writeRetention(
-                                create.retention(),
-                                writer.writeByte(CREATE_SEGMENT).writeString(create.name()))
+            case CreateSegment create -> {
+                writer.writeByte(create.startOffset() == 0 ? CREATE_SEGMENT : CREATE_SEGMENT_AT_OFFSET);
+                writeRetention(create.retention(), writer.writeString(create.name()))
                         .writeLong(create.creationToken());
+                if (create.startOffset() > 0) {
+                    writer.writeVarLong(create.startOffset());
+                }
+            }
             case OpenWriter open ->
                 writer.writeByte(OPEN_WRITER)
                         .writeUuid(open.writerId())
@@ -130,8 +134,13 @@ final class LogCodec {
                         reader.readVarLong(),
                         reader.readVarInt(),
                         reader.readInt());
-            case CREATE_SEGMENT ->
-                new CreateSegment(segmentId, reader.readString(), readRetention(reader), reader.readLong());
+            case CREATE_SEGMENT, CREATE_SEGMENT_AT_OFFSET ->
+                new CreateSegment(
+                        segmentId,
+                        reader.readString(),
+                        readRetention(reader),
+                        reader.readLong(),
+                        tag == CREATE_SEGMENT ? 0 : reader.readVarLong());
             case OPEN_WRITER ->
                 new OpenWriter(
                         segmentId, reader.readUuid(), reader.readVarLong(), reader.readVarLong(), reader.readLong());

@@ -20,8 +20,13 @@ public sealed interface LogOperation {
     }
 
     /** Creates an empty segment. {@code creationToken} identifies the request, for deduplicating its retries. */
-    record CreateSegment(long segmentId, String name, RetentionPolicy retention, long creationToken)
-            implements LogOperation {}
+    record CreateSegment(long segmentId, String name, RetentionPolicy retention, long creationToken, long startOffset)
+            implements LogOperation {
+        /** Creates a segment that starts at offset 0, as all but a restored one do. */
+        public CreateSegment(long segmentId, String name, RetentionPolicy retention, long creationToken) {
+            this(segmentId, name, retention, creationToken, 0);
+        }
+    }
 
     /** Starts a generation of a writer, which fences its earlier generations and continues after {@code lastSequence}. */
     record OpenWriter(long segmentId, UUID writerId, long generation, long lastSequence, long openToken)

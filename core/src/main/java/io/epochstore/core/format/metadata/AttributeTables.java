@@ -44,6 +44,12 @@ public sealed class AttributeTables {
         return scanRows(segmentId, range).map(row -> decodeAttribute(codec, row));
     }
 
+    /** Scans all namespaces of a segment, expired attributes included. */
+    public Stream<Attribute> scanSegment(long segmentId) {
+        return rows.scan(Table.ATTRIBUTES.encodeKey(segmentId), Table.ATTRIBUTES.getEnd(segmentId))
+                .map(row -> decodeAttribute(codec, row));
+    }
+
     final Stream<Row> scanRows(long segmentId, AttributeRange range) {
         return rows.scan(
                 Table.ATTRIBUTES.encodeKey(segmentId, range.namespace(), invertOrder(range.lastIndex())),

@@ -79,6 +79,10 @@ public record ExtentRow(
         return new ExtentRow(segmentId, startOffset, length, cause, LOST_POSITION, timeIndex);
     }
 
+    public ExtentRow withTimeIndex(TimeIndex newTimeIndex) {
+        return new ExtentRow(segmentId, startOffset, length, chunk, position, newTimeIndex, encoding);
+    }
+
     /** Returns whether this extent is damaged, which includes being lost. */
     public boolean isDamaged() {
         return isLost() || chunk instanceof LogKey;

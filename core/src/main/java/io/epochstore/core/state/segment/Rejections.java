@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Rejections {
     private Rejections() {}
 
-    static ContainerException newInvalidArgument(String message) {
+    public static ContainerException newInvalidArgument(String message) {
         return new ContainerException(ErrorCode.INVALID_ARGUMENT, message);
     }
 

@@ -18,8 +18,8 @@ public final class SegmentTransition {
                 create.name(),
                 create.creationToken(),
                 SegmentRow.State.OPEN,
-                0,
-                0,
+                create.startOffset(),
+                create.startOffset(),
                 create.retention(),
                 0);
     }

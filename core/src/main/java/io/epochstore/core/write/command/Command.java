@@ -13,6 +13,7 @@ public abstract sealed class Command<T> extends PendingRequest<T>
                 OpenWritersCommand,
                 RemoveWriterCommand,
                 CreateCommand,
+                ImportAttributesCommand,
                 SegmentCommand,
                 UpdateAttributesCommand {
     private NameScope scope = NameScope.ALL;

@@ -9,21 +9,33 @@ import java.util.function.LongUnaryOperator;
 
 /** Creates a segment. */
 public final class CreateCommand extends Command<SegmentInfo> {
+    /** Leaves room for the length to grow without an overflow. */
+    private static final long MAX_START_OFFSET = 1L << 62;
+
     private final String name;
     private final RetentionPolicy retention;
     private final long creationToken;
+    private final long startOffset;
     private final OptionalLong expectedVersion;
 
-    public CreateCommand(String name, RetentionPolicy retention, long creationToken, OptionalLong expectedVersion) {
+    public CreateCommand(
+            String name,
+            RetentionPolicy retention,
+            long creationToken,
+            long startOffset,
+            OptionalLong expectedVersion) {
         this.name = name;
         this.retention = retention;
         this.creationToken = creationToken;
+        this.startOffset = startOffset;
         this.expectedVersion = expectedVersion;
     }
 
     @Override
     protected long validate() {
         Rejections.checkName(name);
+        Rejections.checkAtLeast("startOffset", startOffset, 0);
+        Rejections.checkAtMost("startOffset", startOffset, MAX_START_OFFSET);
         Rejections.checkAccess(name, getScope());
         return Charges.CALL_BYTES;
     }
@@ -39,10 +51,10 @@ public final class CreateCommand extends Command<SegmentInfo> {
     @Override
     SegmentInfo apply(StateMachine machine, long serial) {
         return new SegmentInfo(
-                machine.createSegment(name, retention, creationToken, expectedVersion, serial),
+                machine.createSegment(name, retention, creationToken, startOffset, expectedVersion, serial),
                 name,
-                0,
-                0,
+                startOffset,
+                startOffset,
                 false,
                 retention);
     }

@@ -88,6 +88,7 @@ final class StateMachine {
             String name,
             RetentionPolicy retention,
             long creationToken,
+            long startOffset,
             OptionalLong expectedVersion,
             long commandSerial) {
         NameRows.Binding existing = rows.names.findBinding(name).orElse(null);
@@ -99,7 +100,7 @@ final class StateMachine {
         }
         expectedVersion.ifPresent(version -> nameVersions.checkVersion(name, version, log.getOpenSlot()));
         long segmentId = Math.multiplyExact(nextSerial++, Format.MAX_CONTAINERS) + containerId;
-        var create = new LogOperation.CreateSegment(segmentId, name, retention, creationToken);
+        var create = new LogOperation.CreateSegment(segmentId, name, retention, creationToken, startOffset);
         rows.names.put(name, new NameRows.Binding(segmentId, creationToken), commandSerial);
         rows.segments.put(segmentId, new SegmentState(create), commandSerial);
         log.addOperation(create);

@@ -1,0 +1,187 @@
+package io.epochstore.backup;
+
+import com.google.common.collect.Iterators;
+import io.epochstore.backup.copy.Progress;
+import io.epochstore.backup.copy.StoredVersion;
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.SegmentImports.CommitTime;
+import io.epochstore.core.api.SegmentImports.Metadata;
+import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.format.metadata.TimeIndex;
+import io.epochstore.core.read.range.ExtentReader;
+import io.epochstore.runtime.Scheduler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Copies one segment of a backup into a new segment of a running cluster, with its offsets, commit times, attributes, seal and
+ * retention policy. The bytes are appended, since a chunk's checksums bind it to its key and segment id. One task uses it.
+ *
+ * <p>The creation token, the writer id and the boundaries of the appends depend only on the backup, so a repeated restore
+ * recognizes its segment and continues after its last append.
+ */
+public final class SegmentRestore {
+    private static final int MAX_CONCURRENT_READS = 64;
+    private static final int MAX_READ_AHEAD_BYTES = 64 << 20;
+
+    private final StoredVersion version;
+    private final SegmentRow segment;
+    private final SegmentTarget target;
+    private final Scheduler scheduler;
+    private final Progress progress;
+    private final UUID importId;
+
+    /** The restored segment. */
+    public record Result(String name, long segmentId, long startOffset, long length) {}
+
+    /** The bytes of one append. */
+    private record Part(ExtentRow extent, long offset, int length) {}
+
+    private record PendingRead(Part part, CompletableFuture<byte[]> bytes) {}
+
+    /** {@code segment} is a row of {@code version}, which is part of {@code backup}. */
+    public SegmentRestore(
+            Backup backup,
+            StoredVersion version,
+            SegmentRow segment,
+            SegmentTarget target,
+            Scheduler scheduler,
+            Progress progress) {
+        this.version = version;
+        this.segment = segment;
+        this.target = target;
+        this.scheduler = scheduler;
+        this.progress = progress;
+        importId = UUID.nameUUIDFromBytes(new BinaryWriter()
+                .writeUuid(version.getStore().clusterId())
+                .writeLong(backup.backupId())
+                .writeLong(backup.startTimeMillis())
+                .writeLong(segment.segmentId())
+                .toByteArray());
+    }
+
+    /** Restores the segment as {@code name}. Blocks. A failure leaves a prefix of its bytes. */
+    public Result restoreSegment(String name) {
+        long segmentId = target.beginImport(name, segment.startOffset(), importId.getLeastSignificantBits());
+        // An empty batch fails if an earlier attempt has finished.
+        target.importMetadata(segmentId, Metadata.NONE);
+        SegmentTarget.Writer writer = target.openWriter(segmentId, importId);
+        scanParts().skip(writer.getAppliedCount()).forEach(part -> progress.addPlanned(part.length()));
+        appendParts(scanParts().skip(writer.getAppliedCount()), writer);
+        importCommitTimes(segmentId);
+        importAttributes(segmentId);
+        target.finishImport(segmentId, segment.state() == SegmentRow.State.SEALED, segment.retention());
+        writer.remove();
+        return new Result(name, segmentId, segment.startOffset(), segment.length());
+    }
+
+    private Stream<ExtentRow> scanExtents() {
+        return version.getRows().scanExtents(segment.segmentId(), segment.startOffset());
+    }
+
+    /** Retention truncates at the ends of extents, so each append ends where an original one did, unless it would be too large. */
+    private Stream<Part> scanParts() {
+        return scanExtents().flatMap(extent -> {
+            List<Part> parts = new ArrayList<>();
+            long offset = Math.max(extent.startOffset(), segment.startOffset());
+            for (TimeIndex.Sample sample : extent.timeIndex().samples()) {
+                while (offset < sample.endOffset()) {
+                    parts.add(new Part(
+                            extent, offset, (int) Math.min(sample.endOffset() - offset, Limits.MAX_APPEND_BYTES)));
+                    offset += parts.getLast().length();
+                }
+            }
+            return parts.stream();
+        });
+    }
+
+    private void appendParts(Stream<Part> parts, SegmentTarget.Writer writer) {
+        Deque<PendingRead> reads = new ArrayDeque<>();
+        for (Iterator<Part> remaining = parts.iterator(); remaining.hasNext(); ) {
+            Part part = remaining.next();
+            while (!reads.isEmpty()
+                    && (reads.size() == MAX_CONCURRENT_READS
+                            || part.offset() - reads.getFirst().part().offset() > MAX_READ_AHEAD_BYTES)) {
+                appendPart(reads.removeFirst(), writer);
+            }
+            reads.addLast(new PendingRead(part, scheduler.fork("read-part", () -> readPart(part))));
+        }
+        reads.forEach(read -> appendPart(read, writer));
+        writer.flush();
+    }
+
+    private byte[] readPart(Part part) {
+        ContainerStore store = version.getStore();
+        ByteBuf bytes = store.rereadOnFailure(
+                () -> new ExtentReader(store, scheduler).readRange(part.extent(), part.offset(), part.length()));
+        try {
+            return ByteBufUtil.getBytes(bytes);
+        } finally {
+            bytes.release();
+        }
+    }
+
+    private void appendPart(PendingRead read, SegmentTarget.Writer writer) {
+        writer.appendAt(read.part().offset(), scheduler.await(read.bytes()));
+        progress.addTransferred(read.part().length());
+        progress.addFinished(read.part().length());
+    }
+
+    private void importCommitTimes(long segmentId) {
+        long startOffset = segment.startOffset();
+        Iterator<CommitTime> times = scanExtents()
+                .flatMap(extent -> extent.timeIndex().samples().stream())
+                .filter(sample -> sample.endOffset() > segment.startOffset())
+                .map(sample -> new CommitTime(sample.endOffset(), findLatestTimeMillis(sample.timeMillis())))
+                .iterator();
+        for (Iterator<List<CommitTime>> batches = Iterators.partition(times, Metadata.MAX_COMMIT_TIME_COUNT);
+                batches.hasNext(); ) {
+            List<CommitTime> batch = batches.next();
+            target.importMetadata(segmentId, new Metadata(List.of(), startOffset, batch));
+            startOffset = batch.getLast().endOffset();
+        }
+    }
+
+    /** The target does not have the suspect intervals of the original, so a time within one becomes its end. */
+    private long findLatestTimeMillis(long timeMillis) {
+        MetadataView rows = version.getRows();
+        return rows.scanSuspectEnds(timeMillis)
+                .takeWhile(endMillis -> rows.findMinCommitTimeMillis(endMillis) <= timeMillis)
+                .reduce(timeMillis, Math::max);
+    }
+
+    private void importAttributes(long segmentId) {
+        List<Attribute> batch = new ArrayList<>();
+        long batchBytes = 0;
+        Iterator<Attribute> attributes = version.getRows()
+                .getAttributes()
+                .scanSegment(segment.segmentId())
+                .filter(attribute -> !attribute.isExpired(segment.startOffset()))
+                .iterator();
+        while (attributes.hasNext()) {
+            batch.add(attributes.next());
+            batchBytes += batch.getLast().value().getSizeBytes();
+            if (!attributes.hasNext()
+                    || batch.size() == Metadata.MAX_ATTRIBUTE_COUNT
+                    || batchBytes > Metadata.MAX_ATTRIBUTE_BYTES - Limits.MAX_ATTRIBUTE_VALUE_BYTES) {
+                target.importMetadata(segmentId, new Metadata(List.copyOf(batch), 0, List.of()));
+                batch.clear();
+                batchBytes = 0;
+            }
+        }
+    }
+}

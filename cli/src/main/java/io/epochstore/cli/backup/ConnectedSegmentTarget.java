@@ -1,0 +1,78 @@
+package io.epochstore.cli.backup;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.epochstore.backup.SegmentTarget;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.SegmentWriter;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentImports;
+import io.epochstore.protocol.v1.ImportMetadataRequest;
+import java.io.Writer;
+import java.util.UUID;
+
+/** Restores segments through the Java client. */
+record ConnectedSegmentTarget(EpochstoreClient client) implements SegmentTarget {
+    @Override
+    public long beginImport(String name, long startOffset, long creationToken) {
+        return client.getAdmin().beginImport(name, startOffset, creationToken).join();
+    }
+
+    @Override
+    public void importMetadata(long segmentId, SegmentImports.Metadata metadata) {
+        ImportMetadataRequest.Builder request =
+                ImportMetadataRequest.newBuilder().setSegmentId(segmentId).setStartOffset(metadata.startOffset());
+        metadata.attributes()
+                .forEach(attribute -> request.addAttributesBuilder()
+                        .setNamespaceId(attribute.key().namespace())
+                        .setIndex(attribute.key().index())
+                        .setValue(ByteString.copyFrom(attribute.value().toByteArray()))
+                        .setExpiryOffset(attribute.expiryOffset()));
+        metadata.commitTimes()
+                .forEach(time -> request.addCommitTimesBuilder()
+                        .setEndOffset(time.endOffset())
+                        .setTimeMillis(time.timeMillis()));
+        client.getAdmin().importMetadata(request.build()).join();
+    }
+
+    @Override
+    public Writer openWriter(long segmentId, UUID writerId) {
+        SegmentWriter writer = client.openWriter(segmentId, writerId).join();
+        return new Writer() {
+            @Override
+            public long getAppliedCount() {
+                return writer.getLastSequenceAtOpen();
+            }
+
+            @Override
+            public void appendAt(long offset, byte[] bytes) {
+                writer.awaitUploadWindow();
+                if (writer.appendAt(offset, UnsafeByteOperations.unsafeWrap(bytes))
+                        .isCompletedExceptionally()) {
+                    writer.flush();
+                }
+            }
+
+            @Override
+            public void flush() {
+                writer.flush();
+            }
+
+            @Override
+            public void remove() {
+                writer.closeAndRemove().join();
+            }
+        };
+    }
+
+    @Override
+    public void finishImport(long segmentId, boolean sealed, RetentionPolicy retention) {
+        if (sealed) {
+            client.sealSegment(segmentId).join();
+        }
+        client.setRetention(
+                        segmentId,
+                        new io.epochstore.client.RetentionPolicy(retention.maxAgeMillis(), retention.maxSizeBytes()))
+                .join();
+    }
+}

@@ -1,0 +1,104 @@
+package io.epochstore.cli.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.backup.SegmentRestore;
+import io.epochstore.backup.copy.StoredVersion;
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Repository;
+import io.epochstore.cli.client.ConnectionOptions;
+import io.epochstore.cli.output.CommandFailedException;
+import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.cli.output.ResultPrinter;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.protocol.Routing;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The segments that {@code restore} copies into a running cluster. */
+final class SegmentRestoreOptions {
+    @Option(
+            names = "--segment",
+            required = true,
+            paramLabel = "NAME",
+            description = "A segment of the backup. Repeatable.")
+    private List<String> names;
+
+    @Option(
+            names = "--as",
+            paramLabel = "NAME",
+            description = "The name of the one restored segment; by default, its own. It must not exist.")
+    private @Nullable String newName;
+
+    @Option(
+            names = "--keep-all",
+            description =
+                    "Omit the retention policy, which would at once remove whatever has expired since the backup.")
+    private boolean keepAll;
+
+    private record Source(StoredVersion version, SegmentRow segment) {}
+
+    void restoreSegments(
+            Repository repository,
+            Backup backup,
+            ConnectionOptions connection,
+            CopyOptions copy,
+            ResultPrinter printer) {
+        checkArgument(
+                newName == null || names.size() == 1,
+                "--as requires exactly one --segment, but there are %s",
+                names.size());
+        checkArgument(copy.toSettings().maxBytesPerSecond() == 0, "--max-rate does not apply to --segment");
+        List<Source> sources = names.stream()
+                .distinct()
+                .map(name -> findSegment(repository, backup, name))
+                .toList();
+        try (EpochstoreClient client = connection.connectClient();
+                var _ = copy.startReporter()) {
+            for (Source source : sources) {
+                SegmentRow segment = keepAll
+                        ? source.segment().toBuilder()
+                                .replaceRetention(RetentionPolicy.KEEP_ALL)
+                                .build()
+                        : source.segment();
+                SegmentRestore.Result result = new SegmentRestore(
+                                backup,
+                                source.version(),
+                                segment,
+                                new ConnectedSegmentTarget(client),
+                                repository.getEnvironment().scheduler(),
+                                copy.getProgress())
+                        .restoreSegment(Objects.requireNonNullElse(newName, segment.name()));
+                printer.printResult(
+                        result,
+                        "Restored segment %s from backup %s, with id %s and the offsets %s to %s"
+                                .formatted(
+                                        result.name(),
+                                        backup.backupId(),
+                                        result.segmentId(),
+                                        result.startOffset(),
+                                        result.length()));
+            }
+        }
+    }
+
+    private static Source findSegment(Repository repository, Backup backup, String name) {
+        StoredVersion version = StoredVersion.read(
+                repository,
+                backup,
+                Routing.getContainerOfName(name, repository.getIdentity().containerCount()));
+        MetadataView rows = version.getRows();
+        return new Source(
+                version,
+                rows.getSegmentId(name)
+                        .flatMap(rows::getSegment)
+                        .orElseThrow(() -> new CommandFailedException(
+                                ExitCodes.NOT_FOUND,
+                                "backup %s has no segment '%s'".formatted(backup.backupId(), name))));
+    }
+}

@@ -1,0 +1,36 @@
+package io.epochstore.core.api;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What the restore of one segment needs besides appends. Thread-safe and non-blocking. Every call is idempotent.
+ *
+ * <p>An import lasts until the segment's retention policy is first set, which also refuses any delayed copy of its requests.
+ */
+public interface SegmentImports {
+    /** States that the append which ends at {@code endOffset} committed at {@code timeMillis}. */
+    record CommitTime(long endOffset, long timeMillis) {}
+
+    /**
+     * One batch of a segment's metadata.
+     *
+     * @param attributes at most {@link #MAX_ATTRIBUTE_COUNT}, with {@link #MAX_ATTRIBUTE_BYTES} of values, in any namespace
+     * @param commitTimes at most {@link #MAX_COMMIT_TIME_COUNT}, in ascending order. They describe the appended bytes from
+     *     {@code startOffset} on, and can only lower their times
+     */
+    record Metadata(List<Attribute> attributes, long startOffset, List<CommitTime> commitTimes) {
+        public static final Metadata NONE = new Metadata(List.of(), 0, List.of());
+        public static final int MAX_ATTRIBUTE_COUNT = 1024;
+        public static final int MAX_ATTRIBUTE_BYTES = 32 << 10;
+        public static final int MAX_COMMIT_TIME_COUNT = 2048;
+    }
+
+    /** Like {@link SegmentStore#createSegment}, for a segment without retention limits whose first byte has {@code startOffset}. */
+    CompletableFuture<SegmentInfo> beginImport(
+            String name, long startOffset, long creationToken, OptionalLong expectedVersion);
+
+    /** Applies {@code metadata}, or fails with {@link ErrorCode#SEGMENT_EXISTS} if the import has ended. */
+    CompletableFuture<Void> importMetadata(long segmentId, Metadata metadata);
+}

@@ -1,0 +1,81 @@
+package io.epochstore.core.write.command;
+
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.SegmentImports;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.state.segment.Rejections;
+import io.epochstore.core.state.segment.SegmentState;
+import io.epochstore.core.write.commit.Charges;
+import java.util.function.LongUnaryOperator;
+
+/** Validates a batch of an import, and puts its attributes as they are. The result is the segment's stored id. */
+public final class ImportAttributesCommand extends Command<Long> {
+    private final SegmentImports.Metadata metadata;
+    private long segmentId;
+
+    public ImportAttributesCommand(long segmentId, SegmentImports.Metadata metadata) {
+        this.segmentId = segmentId;
+        this.metadata = metadata;
+    }
+
+    @Override
+    protected long validate() {
+        long valueBytes = 0;
+        for (Attribute attribute : metadata.attributes()) {
+            Rejections.checkAtMost(
+                    "attribute value size", attribute.value().getSizeBytes(), Limits.MAX_ATTRIBUTE_VALUE_BYTES);
+            Rejections.checkAtLeast("attribute expiry offset", attribute.expiryOffset(), 1);
+            valueBytes += attribute.value().getSizeBytes();
+        }
+        Rejections.checkAtMost(
+                "attribute count", metadata.attributes().size(), SegmentImports.Metadata.MAX_ATTRIBUTE_COUNT);
+        Rejections.checkAtMost("size of all attribute values", valueBytes, SegmentImports.Metadata.MAX_ATTRIBUTE_BYTES);
+        Rejections.checkAtMost(
+                "commit time count", metadata.commitTimes().size(), SegmentImports.Metadata.MAX_COMMIT_TIME_COUNT);
+        Rejections.checkAtLeast("startOffset", metadata.startOffset(), 0);
+        var previous = new SegmentImports.CommitTime(metadata.startOffset(), 0);
+        for (SegmentImports.CommitTime time : metadata.commitTimes()) {
+            if (time.endOffset() <= previous.endOffset() || time.timeMillis() < previous.timeMillis()) {
+                throw Rejections.newInvalidArgument(time + " is out of order after " + previous);
+            }
+            previous = time;
+        }
+        return Charges.CALL_BYTES
+                + Charges.computeForAttributes(metadata.attributes().size(), valueBytes);
+    }
+
+    @Override
+    void replaceSegmentIds(LongUnaryOperator replace) {
+        segmentId = replace.applyAsLong(segmentId);
+    }
+
+    @Override
+    void pinRows(CachedRows rows, long serial) {
+        rows.segments.pin(segmentId, serial);
+    }
+
+    @Override
+    Long apply(StateMachine machine, long serial) {
+        SegmentState segment = machine.requireSegment(segmentId);
+        segment.checkAccess(getScope());
+        Rejections.checkNotSuspended(segment);
+        if (segment.getRetentionVersion() != SegmentRow.FIRST_RETENTION_VERSION) {
+            throw new ContainerException(
+                    ErrorCode.SEGMENT_EXISTS,
+                    "segment '" + segment.getName()
+                            + "' already exists: its restore has finished, or its retention was set meanwhile");
+        }
+        machine.getAttributes()
+                .applyOperations(
+                        metadata.attributes().stream()
+                                .<LogOperation.AttributeOperation>map(
+                                        attribute -> new LogOperation.PutAttribute(segmentId, attribute))
+                                .toList(),
+                        serial);
+        return segmentId;
+    }
+}
