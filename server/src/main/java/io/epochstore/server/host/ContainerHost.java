@@ -50,6 +50,8 @@ public final class ContainerHost implements AutoCloseable {
             Queues.synchronizedQueue(EvictingQueue.create(MAX_TAKEOVER_REPORTS));
     private final List<Runnable> stateListeners = new CopyOnWriteArrayList<>();
 
+    private final DiscardedRoutes discardedRoutes = new DiscardedRoutes();
+
     /** Confined to the coordinator's thread. */
     private Assignment appliedAssignment;
 
@@ -163,10 +165,9 @@ public final class ContainerHost implements AutoCloseable {
 
     /** Samples the load of each container, and returns the entries of a heartbeat. */
     public List<HostedContainer> sampleContainers() {
-        return IntStream.range(0, supervisors.size())
-                .mapToObj(this::sampleContainer)
-                .flatMap(Optional::stream)
-                .toList();
+        Stream<HostedContainer> hosted =
+                IntStream.range(0, supervisors.size()).mapToObj(this::sampleContainer).flatMap(Optional::stream);
+        return Stream.concat(hosted, discardedRoutes.listReports().stream()).toList();
     }
 
     public List<ServingContainer> getServingContainers() {
@@ -238,6 +239,7 @@ public final class ContainerHost implements AutoCloseable {
             routingTable.clearRoutes();
             changedIds = IntStream.range(0, supervisors.size()).toArray();
         }
+        discardedRoutes.applyChange(appliedAssignment, assignment, changedIds);
         // Routes come first, so that the requests of a closed instance are redirected to its successor.
         routingTable.mergeAssignment(assignment, changedIds);
         if (assignment.getRetentionPaused() == appliedAssignment.getRetentionPaused()) {
