@@ -1,4 +1,4 @@
-# A node with a slow inbound link keeps its containers (open)
+# A node with a slow inbound link keeps its containers
 
 - **Found by** the model developers, by reasoning, and reproduced in the cluster simulation.
 - **Symptom.** Appends queue in front of one node for over 30 s, although other nodes are idle.
@@ -6,4 +6,6 @@
 - **Tried.** No fix. Only clients can measure this delay, and one client cannot tell the node's link from its own.
   Forwarding through a peer could pass the test, which slows only one client's packets, but would cross the same slow link in reality. A move on one client's
   report would let any client exclude a healthy node. A fix needs a second source, such as a transfer that a peer times.
-- **Test.** `FailoverScenarioTest.ownerWithSlowInboundLinkDelaysNoAppendBeyondTheBound`, an expected failure.
+- **Fix.** The node's [transfers to its peers and back](active-probes.md) are slow, so it is excluded.
+- **Test.** `FailoverScenarioTest.ownerWithSlowInboundLinkDelaysNoAppendBeyondTheBound`. It now slows the packets of the peers too, as a slow link of the node does.
+  A slow path of one client alone still moves nothing.

@@ -1,7 +1,7 @@
 # Recovery from congestion
 
 The first run on 60 machines collapsed: live nodes were failed over, clients resent, and throughput kept falling. Current
-rules are in [cluster.md](../docs/cluster.md#overload-and-congestion), and figures in [the figures of 0.1.0](figures-of-0.1.0.md#congested-network).
+rules are in [cluster.md](../docs/cluster.md#failure-handling), and figures in [the figures of 0.1.0](figures-of-0.1.0.md#congested-network).
 
 ## Diagnosis
 

@@ -254,7 +254,7 @@ Peak RSS is that of the largest node since its start.
 ## Congested network
 
 `testing/harness/congested-network SCENARIO DIRECTORY` offers 18 MB/s for 150 s to six nodes that can each send 12 MB/s to four buckets,
-through deep queues. It exercises the [damping of failovers](../docs/cluster.md#overload-and-congestion). Each row is one run of 3c22bb5 on 12 cores.
+through deep queues. It exercises the [damping of failovers](congestion.md). Each row is one run of 3c22bb5 on 12 cores.
 Subscriptions were verified, but there was no read-back or validity check.
 
 | Scenario, from second 15 | Failovers of live nodes | Handoffs | MB sent by clients | Highest p99; in the last 30 s |

@@ -65,6 +65,9 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--id", paramLabel = "ID", description = "The node's name, unique in the cluster.")
     private String nodeId;
 
+    @Option(names = "--zone", paramLabel = "NAME", description = "The node's failure domain, such as an availability zone.")
+    private String zone = "";
+
     @Option(
             names = "--store",
             paramLabel = "URI",
@@ -188,6 +191,7 @@ final class NodeCommand implements Callable<Integer> {
         Optional<TlsIdentity> identity = listener.loadIdentity();
         return new NodeConfig(
                 nodeId,
+                zone,
                 zookeeper,
                 bindAddress,
                 listener.resolveAddress(httpPort),

@@ -1,5 +1,6 @@
 package io.epochstore.server;
 
+import io.epochstore.server.health.HealthProbes;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
@@ -73,6 +74,7 @@ public final class NodeAssembly {
     private final AdminService adminService;
     private final HostContext context;
     private final ContainerHost host;
+    private final HealthProbes probes;
     private final ClusterAgent agent;
     private final RetentionPauseReplicator retentionPause;
     private final ClockHistoryKeeper clockKeeper;
@@ -148,17 +150,21 @@ public final class NodeAssembly {
         this.frameMethods = segmentService.getFrameMethods();
         this.appendMethod = segmentService.getAppendMethod();
         this.services = List.of(
-                forwarder.enableForwarding(
-                        () -> ServerInterceptors.intercept(segmentService, new DirectCallRecorder(clientActivity))),
+                forwarder.enableForwarding(segmentService),
                 forwarder.enableForwarding(adminService),
                 forwarder.enableForwarding(new PinService(router)),
                 routingService,
                 peerService);
+        this.probes = new HealthProbes(
+                () -> coordinator.getView().listLivePeers(self),
+                peerClient,
+                storeMonitor.getBuckets(),
+                platform.agentEnvironment());
         this.agent = new ClusterAgent(
                 self,
                 coordinator,
                 peerClient,
-                new HeartbeatPublisher(storeMonitor, readComparison, host, clientActivity, peerService, routingService),
+                new HeartbeatPublisher(storeMonitor, probes, readComparison, host, clientActivity, peerService, routingService),
                 platform.agentEnvironment());
         routingTable.addListener(routingService::publishUpdate);
         host.addStateListener(agent::requestHeartbeat);
@@ -196,6 +202,7 @@ public final class NodeAssembly {
             retentionPause.start();
             clockKeeper.start();
             agent.start();
+            probes.start(agent::requestHeartbeat);
         });
     }
 
@@ -229,6 +236,7 @@ public final class NodeAssembly {
     public void stopServing() {
         identity.close();
         agent.close();
+        probes.close();
         retentionPause.close();
         clockKeeper.close();
         host.close();
@@ -245,6 +253,7 @@ public final class NodeAssembly {
                 context,
                 host,
                 storeMonitor,
+                adminService.getDepartedMembers(),
                 () -> CompletableFuture.allOf(eventLoops.whenResponsive(), agent.whenResponsive()),
                 this::isReady,
                 member -> member.equals(context.self())
@@ -272,20 +281,10 @@ public final class NodeAssembly {
                 .anyMatch(entry -> entry.getMember().equals(context.self()) && !entry.getDraining());
     }
 
-    private record DirectCallRecorder(ClientActivity clients) implements ServerInterceptor {
-        @Override
-        public <Q, R> ServerCall.Listener<Q> interceptCall(
-                ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-            if (!AccessInterceptor.getCallAccess().forwarded()) {
-                clients.recordDirectCall();
-            }
-            return next.startCall(call, headers);
-        }
-    }
-
     /** Sends the node's heartbeats to its monitors and to its clients. */
     private record HeartbeatPublisher(
             StoreMonitor store,
+            HealthProbes probes,
             ReadComparison reads,
             ContainerHost host,
             ClientActivity clients,
@@ -308,6 +307,7 @@ public final class NodeAssembly {
             Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                     .setStoreHealth(store.getHealth())
                     .setLogHealth(store.getLogHealth())
+                    .addAllProbes(probes.getResults())
                     .setWrongReads(reads.hasWrongReads())
                     .setMaxAppendLatencyMillis(host.getMetrics().getRecentMaxAppendMillis())
                     .addAllContainers(host.sampleContainers());

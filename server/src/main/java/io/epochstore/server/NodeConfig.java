@@ -1,5 +1,6 @@
 package io.epochstore.server;
 
+import java.util.regex.Pattern;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstore.protocol.ProtocolLimits.NODE_ID_PATTERN;
 import static java.util.Objects.requireNonNullElse;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of one node.
  *
+ * @param zone the failure domain, or empty
  * @param zookeeper a ZooKeeper connect string
  * @param bindAddress its port may be 0
  * @param httpAddress for metrics, probes and the status page; its port may be 0
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeConfig(
         String nodeId,
+        String zone,
         String zookeeper,
         InetSocketAddress bindAddress,
         InetSocketAddress httpAddress,
@@ -35,8 +38,12 @@ public record NodeConfig(
         ZooKeeperSecurity zookeeperSecurity,
         ListenerLimits limits,
         ContainerConfig containerConfig) {
+    /** Admits every value of a Kubernetes label. */
+    private static final Pattern ZONE_PATTERN = Pattern.compile("[A-Za-z0-9._-]{1,63}");
+
     public NodeConfig {
         checkArgument(NODE_ID_PATTERN.matcher(nodeId).matches(), "node id must match %s", NODE_ID_PATTERN);
+        checkArgument(zone.isEmpty() || ZONE_PATTERN.matcher(zone).matches(), "zone must match %s", ZONE_PATTERN);
         checkArgument(!bindAddress.isUnresolved(), "bind host %s is unknown", bindAddress.getHostString());
         checkArgument(
                 clientAddress != null || !bindAddress.getAddress().isAnyLocalAddress(),
@@ -59,7 +66,7 @@ public record NodeConfig(
                 requireNonNullElse(clientAddress, HostAndPort.fromParts(bindAddress.getHostString(), boundPort));
         return Member.newBuilder()
                 .setIncarnation(random.nextLong(1, Long.MAX_VALUE))
-                .setNodeId(nodeId)
+                .setNodeId(nodeId).setZone(zone)
                 .setFormatVersion(Format.VERSION)
                 .setClientAddress(advertised.toString())
                 .setPeerAddress(requireNonNullElse(peerAddress, advertised).toString())

@@ -1,5 +1,6 @@
 package io.epochstore.server;
 
+import io.epochstore.protocol.v1.NodeDescription;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,7 +47,12 @@ class FailoverTest {
                     () -> !cluster.getTopology().getControllerNodeId().equals(controller));
         }
 
-        assertThat(cluster.getTopology().getNodesList()).hasSize(1);
+        assertThat(cluster.getTopology().getNodesList())
+                .singleElement()
+                .returns(100, NodeDescription::getWeightPercent);
+        assertThat(cluster.getTopology().getFailedNodesList())
+                .hasSize(2)
+                .allMatch(node -> node.getZone().equals("zone-of-" + node.getNodeId()));
         traffic.verifySegments();
     }
 

@@ -67,7 +67,6 @@ class ForwardingAuthorizationTest {
     private static final TokenDigest TOKEN_DIGEST =
             new TokenDigest("app", Hashing.sha256().hashString(TOKEN, UTF_8));
 
-    private final List<CallAccess> pingAccesses = new CopyOnWriteArrayList<>();
     private volatile Assignment assignment = Assignment.getDefaultInstance();
     private TlsIdentity identity;
     private TestListener owner;
@@ -128,19 +127,6 @@ class ForwardingAuthorizationTest {
     @Test
     void ownerAppliesTheIntersectionOfBothScopes() throws Exception {
         assertThat(fetchScope(BEARER, "owner")).containsExactlyInAnyOrder("a/ü,1", "b/1/");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"app read, false", "app write, false", "app admin a/, false", "app admin, true"})
-    void onlyAdminWithoutPrefixIsClusterAdmin(String grant, boolean expected) throws Exception {
-        try (TestListener listener = startListener("single", List.of(TOKEN_DIGEST), grant)) {
-            channel.shutdownNow();
-            channel = openChannel(listener.getAddress(), TlsChannelCredentials.newBuilder());
-            createStub(BEARER, "single").ping(PingRequest.getDefaultInstance());
-            channel.shutdownNow();
-        }
-
-        assertThat(pingAccesses).map(CallAccess::clusterAdmin).containsExactly(expected);
     }
 
     @ParameterizedTest
@@ -223,6 +209,7 @@ class ForwardingAuthorizationTest {
 
         assertThatThrownBy(() -> new NodeConfig(
                         "node",
+ "",
                         "unused",
                         address,
                         address,
@@ -279,12 +266,6 @@ class ForwardingAuthorizationTest {
 
     /** Lists the prefixes of the caller's scope, and serves an unbounded read. */
     private final class MockService extends SegmentServiceGrpc.SegmentServiceImplBase {
-        @Override
-        public void ping(PingRequest request, StreamObserver<PingResponse> responses) {
-            pingAccesses.add(AccessInterceptor.getCallAccess());
-            Calls.completeCall(responses, PingResponse.getDefaultInstance());
-        }
-
         @Override
         public void listSegments(ListSegmentsRequest request, StreamObserver<ListSegmentsResponse> responses) {
             ListSegmentsResponse.Builder page = ListSegmentsResponse.newBuilder();

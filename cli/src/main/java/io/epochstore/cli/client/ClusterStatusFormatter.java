@@ -1,5 +1,9 @@
 package io.epochstore.cli.client;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import java.util.Collections;
+import java.util.stream.Collectors;
 import static io.epochstore.cli.output.TextTable.formatMegabytes;
 import static io.epochstore.cli.output.TextTable.formatTable;
 
@@ -28,10 +32,11 @@ final class ClusterStatusFormatter {
         GetClusterStatusResponse topology = status.topology();
         int damagedObjectCount =
                 streamDamage(status).mapToInt(DamageReport::getObjectCount).sum();
-        String summary = "Cluster %s: %s nodes, %s of %s containers serving%s%s"
+        String summary = "Cluster %s: %s nodes%s, %s of %s containers serving%s%s"
                 .formatted(
                         topology.getClusterId(),
                         topology.getNodesCount(),
+                        summarizeImpairedNodes(topology),
                         status.getServingContainerCount(),
                         topology.getContainerCount(),
                         damagedObjectCount == 0 ? "" : ", %s damaged objects".formatted(damagedObjectCount),
@@ -42,8 +47,10 @@ final class ClusterStatusFormatter {
                                 ? summary
                                 : summary + "\nStore conflict: " + topology.getStoreConflict(),
                         formatTable(
-                                "NODE ADDRESS STATE CONTAINERS MB/S MEMORY_MB",
-                                topology.getNodesList().stream().map(node -> createNodeRow(status, node))),
+                                "NODE ADDRESS ZONE STATE WEIGHT CONTAINERS MB/S MEMORY_MB",
+                                Stream.concat(
+topology.getNodesList().stream().map(node -> createNodeRow(status, node)),
+topology.getFailedNodesList().stream().map(node -> createStateRow(node, "failed")))),
                         formatTable(
                                 "CONTAINER NODE EPOCH STATE MB/S LOG_CHUNKS PACKS GARBAGE_CHUNKS",
                                 topology.getRoutesList().stream().map(route -> createContainerRow(status, route))),
@@ -76,23 +83,61 @@ final class ClusterStatusFormatter {
                 .sorted(Comparator.comparingInt(DamageReport::getContainerId));
     }
 
+    private static String summarizeImpairedNodes(GetClusterStatusResponse topology) {
+        Multiset<String> states = TreeMultiset.create();
+        states.add("failed", topology.getFailedNodesCount());
+        for (NodeDescription node : topology.getNodesList()) {
+            if (!node.getExclusion().isEmpty()) {
+                states.add("excluded");
+            } else if (isSlow(node)) {
+                states.add("slow");
+            }
+        }
+        return states.entrySet().stream()
+                .map(state -> ", " + state.getCount() + " " + state.getElement())
+                .collect(Collectors.joining());
+    }
+
+    /** An earlier version of the server sends no weight. */
+    private static boolean isSlow(NodeDescription node) {
+        return node.getWeightPercent() > 0 && node.getWeightPercent() < 100;
+    }
+
+    private static String describeState(NodeDescription node) {
+        if (node.getDraining()) {
+            return "draining";
+        }
+        if (!node.getExclusion().isEmpty()) {
+            return "excluded:" + node.getExclusion();
+        }
+        return isSlow(node) ? "slow" : "up";
+    }
+
     private static List<Object> createNodeRow(ClusterStatus status, NodeDescription node) {
         NodeReport report = status.nodeReports().get(node.getNodeId());
         if (report == null) {
-            return List.of(node.getNodeId(), node.getAddress(), "unreachable");
+            return createStateRow(node, node.getExclusion().isEmpty() ? "unreachable" : describeState(node));
         }
-        String state = (node.getDraining() ? "draining" : "up")
-                + (node.getNodeId().equals(status.topology().getControllerNodeId()) ? ",controller" : "");
+        boolean isController = node.getNodeId().equals(status.topology().getControllerNodeId());
         long bytesPerSecond = report.getContainersList().stream()
                 .mapToLong(ContainerReport::getAppendBytesPerSecond)
                 .sum();
-        return List.of(
-                node.getNodeId(),
-                node.getAddress(),
-                state,
+        List<Object> row = new ArrayList<>(createStateRow(node, describeState(node) + (isController ? ",controller" : "")));
+        Collections.addAll(
+                row,
                 report.getContainersCount(),
                 formatMegabytes(bytesPerSecond),
                 formatMegabytes(report.getMemoryUsedBytes()) + "/" + formatMegabytes(report.getMemoryBudgetBytes()));
+        return row;
+    }
+
+    private static List<Object> createStateRow(NodeDescription node, String state) {
+        return List.of(
+                node.getNodeId(),
+                node.getAddress(),
+                node.getZone().isEmpty() ? "-" : node.getZone(),
+                state,
+                node.getWeightPercent() + "%");
     }
 
     private static List<Object> createContainerRow(ClusterStatus status, Route route) {

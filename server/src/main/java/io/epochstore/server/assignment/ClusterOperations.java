@@ -1,5 +1,6 @@
 package io.epochstore.server.assignment;
 
+import io.epochstore.protocol.v1.peer.Exclusion;
 import static io.epochstore.server.assignment.VersionMismatchException.checkVersion;
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
@@ -36,6 +37,9 @@ public final class ClusterOperations {
         MemberEntry member = getLiveMember(targetNodeId);
         if (member.getDraining()) {
             throw new NodeNotFoundException("node " + targetNodeId + " is draining and accepts no container");
+        }
+        if (member.getExclusion() == Exclusion.SLOW) {
+            throw new NodeNotFoundException("node " + targetNodeId + " is excluded as slow and accepts no container");
         }
         long target = member.getMember().getIncarnation();
         String description = "move of container " + containerId + " to node " + targetNodeId;

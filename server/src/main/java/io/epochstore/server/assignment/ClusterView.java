@@ -81,6 +81,14 @@ public record ClusterView(Assignment assignment, int version, Map<Long, Member> 
         return assignment.getMembersList().stream().filter(MemberEntry::getLive).toList();
     }
 
+    /** Returns the live members other than {@code self}. */
+    public List<Member> listLivePeers(Member self) {
+        return getLiveMembers().stream()
+                .map(MemberEntry::getMember)
+                .filter(member -> !member.equals(self))
+                .toList();
+    }
+
     /** Returns the live members that may have served an epoch whose end the assignment lacks. */
     public List<MemberEntry> getUnstoppedMembers() {
         return getLiveMembers().stream()

@@ -1,5 +1,6 @@
 package io.epochstore.server.controller;
 
+import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
@@ -173,6 +174,7 @@ public final class ClusterAgent implements AutoCloseable {
                 .sampleState()
                 .setIncarnation(self)
                 .setSequence(ownHealth.heartbeat().getSequence() + 1)
+                .setHearsPeer(detector.hearsPeer())
                 .addAllLostPeers(detector.getLostPeers())
                 .setZookeeperUnreachable(isZooKeeperUnreachable())
                 .setResigned(coordinator.isStale() || hasRecentWriteFailure() || prefersOtherController())
@@ -189,7 +191,9 @@ public final class ClusterAgent implements AutoCloseable {
     /** A member of an older format would claim the role, and this member would claim it back at once, in a loop. */
     private boolean prefersOtherController() {
         Observation cluster = observeCluster();
-        return (detector.suspectsSelf() || controller.mayBeInCrashLoop(ownMember, cluster.nowNanos()))
+        return (detector.suspectsSelf()
+                        || cluster.view().getExclusion(ownMember) == Exclusion.SLOW
+                        || controller.mayBeInCrashLoop(ownMember, cluster.nowNanos()))
                 && cluster.view().assignment().getMembersList().stream()
                         .noneMatch(entry -> cluster.hasOlderFormat(entry.getMember()));
     }

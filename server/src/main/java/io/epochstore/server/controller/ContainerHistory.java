@@ -18,7 +18,6 @@ final class ContainerHistory {
     private static final Duration PIN_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration CATCH_UP_PERIOD = Duration.ofSeconds(45);
 
-    private final AppendArrivals arrivals = new AppendArrivals();
     private final Timer catchUpPeriod = new Timer();
     private long target = NO_MEMBER;
     private boolean pinned;
@@ -37,16 +36,11 @@ final class ContainerHistory {
         this.transitionNanos = nowNanos - HANDOFF_TIMEOUT.toNanos();
     }
 
-    AppendArrivals getArrivals() {
-        return arrivals;
-    }
-
-    void recordReport(long member, HostedContainer report, long nowNanos) {
+    void recordReport(HostedContainer report) {
         if (report.getState() == HostedContainer.State.SERVING
                 && (latestReport == null
                         || EpochPositions.ORDER.compare(report.getPosition(), latestReport.getPosition()) >= 0)) {
             latestReport = report;
-            arrivals.recordSample(member, report.getAppendCount(), nowNanos);
         }
     }
 
@@ -96,13 +90,6 @@ final class ContainerHistory {
 
     private boolean hasElapsed(Duration duration, long nowNanos) {
         return nowNanos - transitionNanos >= duration.toNanos();
-    }
-
-    /** Returns whether an owner has proved more commits than the hint of {@code entry} does. */
-    boolean hasNewEvidence(ContainerEntry entry) {
-        return latestReport != null
-                && !latestReport.getPosition().getAttemptId().isEmpty()
-                && EpochPositions.ORDER.compare(latestReport.getPosition(), entry.getHint()) > 0;
     }
 
     /** Forgets a report that predates the latest accepted restore. */

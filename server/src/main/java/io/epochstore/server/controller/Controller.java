@@ -1,5 +1,8 @@
 package io.epochstore.server.controller;
 
+import java.util.Map;
+import io.epochstore.server.placement.MemberPlacement;
+import io.epochstore.server.health.HealthPolicy;
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
 import com.google.common.collect.Sets;
@@ -38,11 +41,6 @@ final class Controller {
     /** A slow handoff indicates congestion, to which further moves add. Overloaded members still need some moves. */
     private static final Duration SLOW_HANDOFF_BACKOFF = Duration.ofSeconds(8);
 
-    private static final Duration EVIDENCE_INTERVAL = Duration.ofSeconds(5);
-
-    /** Every member reads each delta. */
-    private static final int MAX_EVIDENCE_ENTRIES = 256;
-
     private final long self;
     private final MembershipPolicy membership = new MembershipPolicy();
     private final Election election = new Election(membership);
@@ -50,15 +48,13 @@ final class Controller {
     /** Indexed by container id. */
     private final List<ContainerHistory> containers = new ArrayList<>();
 
-    private final ProgressPolicy progress =
-            new ProgressPolicy(containerId -> containers.get(containerId).getArrivals());
+    private final ProgressPolicy progress = new ProgressPolicy();
+    private final Timer weightRecovery = new Timer();
     private final Timer joinQuietPeriod = new Timer();
     private final Timer registrationQuietPeriod = new Timer();
     private final Timer coldStartTimeout = new Timer();
     private final Timer balancingPause = new Timer();
-    private final Timer evidenceInterval = new Timer();
     private Set<Long> registeredMembers = Set.of();
-    private int nextEvidenceId;
 
     Controller(long self) {
         this.self = self;
@@ -77,12 +73,11 @@ final class Controller {
         if (isColdStartPending(view, members, nowNanos)) {
             balancingPause.extendDeadline(SETTLING_PERIOD, nowNanos);
         } else {
-            members.updateExclusions();
             progress.updateTrials(next, members, cluster);
+            members.updateHealths(weightRecovery.pollInterval(HealthPolicy.RECOVERY_INTERVAL, nowNanos));
             placeContainers(next, members, cluster);
         }
         refreshChangedEntries(view, next);
-        refreshEvidenceIfDue(next, nowNanos);
         return Optional.of(next.build()).filter(planned -> !planned.equals(view.assignment()));
     }
 
@@ -99,7 +94,7 @@ final class Controller {
         for (MemberEntry entry : view.getLiveMembers()) {
             long member = entry.getMember().getIncarnation();
             for (HostedContainer report : cluster.getReports(member)) {
-                containers.get(report.getContainerId()).recordReport(member, report, nowNanos);
+                containers.get(report.getContainerId()).recordReport(report);
             }
         }
     }
@@ -211,8 +206,7 @@ final class Controller {
 
     private void placeContainers(Assignment.Builder next, LiveMembers members, Observation cluster) {
         List<ContainerPlacement> current = createPlacements(next, members, cluster);
-        for (ContainerPlacement placement :
-                Placement.planPlacement(current, members.getAvailabilities(), members::getUptime)) {
+        for (ContainerPlacement placement : Placement.planPlacement(current, members.getPlacements())) {
             ContainerEntry.Builder entry = next.getContainersBuilder(placement.containerId());
             // A failed target may have fenced the owner and drawn its clients away, so the owner must reopen.
             boolean targetFailed =
@@ -238,26 +232,12 @@ final class Controller {
             ContainerHistory history = containers.get(containerId);
             long load = BASE_LOAD_BYTES_PER_SECOND
                     + history.estimateLoad(
-                            entry, cluster.getHealth(owner).isCongested(), unserved.contains(owner), nowNanos);
+                            entry, members.mayHaveBacklog(owner), unserved.contains(owner), nowNanos);
             boolean movable =
                     balancing && entry.getServing() && !entry.getPinned() && !history.hasMovedRecently(nowNanos);
             placements.add(new ContainerPlacement(containerId, owner, entry.getTarget(), (double) load, movable));
         }
         return placements;
-    }
-
-    /** Records recent positions, which expose an outdated copy of the store even after all members have crashed. */
-    private void refreshEvidenceIfDue(Assignment.Builder next, long nowNanos) {
-        if (evidenceInterval.isRunning(nowNanos)) {
-            return;
-        }
-        evidenceInterval.extendDeadline(EVIDENCE_INTERVAL, nowNanos);
-        for (int count = Math.min(containers.size(), MAX_EVIDENCE_ENTRIES); count > 0; count--) {
-            if (containers.get(nextEvidenceId).hasNewEvidence(next.getContainers(nextEvidenceId))) {
-                containers.get(nextEvidenceId).refreshEntry(next.getContainersBuilder(nextEvidenceId));
-            }
-            nextEvidenceId = (nextEvidenceId + 1) % containers.size();
-        }
     }
 
     /** Only a new owner or target needs the hint and load. Refreshing every entry would make each delta complete. */

@@ -1,5 +1,7 @@
 package io.epochstore.server.controller;
 
+import io.epochstore.server.health.MemberHealth;
+import java.util.stream.Collectors;
 import com.google.common.collect.Maps;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Exclusion;
@@ -25,8 +27,6 @@ final class DecisionLogger {
         if (previous.getController() != cluster.self()) {
             LOG.info("This node is now the controller");
         }
-        logDampingChange("missing heartbeats", previous.getSilenceFailoverDamped(), next.getSilenceFailoverDamped());
-        logDampingChange("an unreachable store", previous.getStoreFailoverDamped(), next.getStoreFailoverDamped());
         Map<Member, MemberEntry> removed =
                 new LinkedHashMap<>(Maps.uniqueIndex(cluster.view().getLiveMembers(), MemberEntry::getMember));
         for (MemberEntry entry : next.getMembersList()) {
@@ -38,6 +38,7 @@ final class DecisionLogger {
                 LOG.info("Node {} is live", entry.getMember().getNodeId());
             } else {
                 logExclusionChange(entry.getMember(), previousEntry.getExclusion(), entry.getExclusion());
+                logWeightReduction(previousEntry, entry, cluster);
             }
         }
         removed.keySet().forEach(member -> logRemoval(member, cluster));
@@ -56,6 +57,18 @@ final class DecisionLogger {
                 duplicate.waiting().getNodeId(),
                 duplicate.waiting().getPeerAddress(),
                 duplicate.live().getPeerAddress());
+    }
+
+    private static void logWeightReduction(MemberEntry previous, MemberEntry current, Observation cluster) {
+        if (current.getWeightReductionPercent() > previous.getWeightReductionPercent()) {
+            LOG.info(
+                    "Node {} has a capacity weight of {}%. Its probes take: {}",
+                    current.getMember().getNodeId(),
+                    MemberHealth.readFrom(current).weightPercent(),
+                    cluster.getHealth(current).heartbeat().getProbesList().stream()
+                            .map(result -> result.getKind() + " " + result.getSustainedMillis() + " ms")
+                            .collect(Collectors.joining(", ")));
+        }
     }
 
     private static void logRemoval(Member member, Observation cluster) {
@@ -85,21 +98,10 @@ final class DecisionLogger {
             case STALLED ->
                 LOG.warn(format, member.getNodeId(), "a container stalled there, and works on another node");
             case UNUSABLE -> LOG.warn(format, member.getNodeId(), "clients cannot use " + member.getClientAddress());
-            case SLOW -> LOG.warn(format, member.getNodeId(), "it is congested at a low load");
+            case SLOW -> LOG.warn(format, member.getNodeId(), "its probes are much slower than those of most nodes");
             case WRONG_READS ->
                 LOG.warn(format, member.getNodeId(), "it cannot read an object that another node reads intact");
             case NOT_EXCLUDED, UNRECOGNIZED -> LOG.info("Node {} is no longer excluded", member.getNodeId());
-        }
-    }
-
-    private static void logDampingChange(String cause, boolean wasDamped, boolean damped) {
-        if (damped && !wasDamped) {
-            LOG.warn(
-                    "Failover for {} is damped by up to {} s, because suspected nodes repeatedly recovered",
-                    cause,
-                    FailoverDamping.DAMPED_DELAY.toSeconds());
-        } else if (wasDamped && !damped) {
-            LOG.info("Failover for {} is no longer damped", cause);
         }
     }
 }

@@ -1,5 +1,11 @@
 package io.epochstore.server.controller;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import io.epochstore.protocol.v1.peer.Exclusion;
+import io.epochstore.server.controller.MemberStateMachine.Suspicion;
 import com.google.common.math.LongMath;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
@@ -105,14 +111,33 @@ final class Election {
             case PeerHealth.Missing.REFUSED -> true;
             case PeerHealth.Missing.SILENT ->
                 !gracePeriod.isRunning(cluster.nowNanos())
-                        && membership.isSilenceConfirmed(controller.get(), cluster.nowNanos());
+                        && membership.isConfirmed(Suspicion.SILENCE, controller.get(), cluster);
             case PeerHealth.Alive health -> !mayControl(health) && mayControl(cluster.getHealth(cluster.self()));
         };
     }
 
+    /**
+     * Returns the live members other than the controller, standbys first. Each zone other than the controller's has its first
+     * member at the front, so that a lost zone takes at most one monitor with it. Slow members come last.
+     */
     private static LongStream streamSuccessors(ClusterView view) {
-        return view.getLiveMembers().stream()
-                .mapToLong(entry -> entry.getMember().getIncarnation())
-                .filter(member -> member != view.assignment().getController());
+        long controller = view.assignment().getController();
+        Set<String> zones = new HashSet<>();
+        view.findMember(controller).map(Member::getZone).ifPresent(zones::add);
+        List<Member> firstOfZones = new ArrayList<>();
+        List<Member> others = new ArrayList<>();
+        List<Member> slowMembers = new ArrayList<>();
+        for (MemberEntry entry : view.getLiveMembers()) {
+            Member member = entry.getMember();
+            if (member.getIncarnation() == controller) {
+                continue;
+            }
+            if (entry.getExclusion() == Exclusion.SLOW) {
+                slowMembers.add(member);
+            } else {
+                (zones.add(member.getZone()) ? firstOfZones : others).add(member);
+            }
+        }
+        return Stream.of(firstOfZones, others, slowMembers).flatMap(List::stream).mapToLong(Member::getIncarnation);
     }
 }

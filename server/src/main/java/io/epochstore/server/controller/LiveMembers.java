@@ -1,5 +1,10 @@
 package io.epochstore.server.controller;
 
+import io.epochstore.server.health.HealthPolicy;
+import io.epochstore.server.health.MemberHealth;
+import io.epochstore.server.health.ProbeComparison;
+import io.epochstore.server.placement.MemberPlacement;
+import io.epochstore.server.controller.MemberStateMachine.Suspicion;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -23,20 +28,14 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
-/**
- * Compares the live members of one planned assignment with each other, and excludes those that fail their clients. A
- * fault that most members share is the store's, the network's or a client's, and excludes nobody. Not thread-safe.
- */
+/** The live members of one planned assignment. Derives the inputs of {@link HealthPolicy} and of placement. Not thread-safe. */
 final class LiveMembers {
-    /** A member is slow if it is congested for this long, although it completes less than this share of the mean load. */
-    private static final Duration SLOW_PERIOD = Duration.ofSeconds(16);
-
-    private static final double MAX_SLOW_LOAD_RATIO = 0.65;
-
     private final Observation cluster;
     private final MembershipPolicy membership;
+    private final ProbeComparison probes;
     private final Map<Long, MemberEntry.Builder> entries = new LinkedHashMap<>();
     private final Set<Long> suspects = new HashSet<>();
+    private final Set<Long> stalledMembers = new HashSet<>();
 
     /** The members that lack a token or a grant that another has. */
     private final Set<Long> refusingMembers;
@@ -44,15 +43,11 @@ final class LiveMembers {
     /** The members that clients report, if the cluster's own observations agree. See {@link #selectReportedMembers}. */
     private final Set<Long> reportedMembers;
 
-    private final Set<Long> impairedMembers;
-
-    /** The members that show that the cluster works: they receive appends, and are not impaired. */
-    private final Set<Long> activeMembers;
-
     /** Creates a view of the members of {@code next}, whose entries it changes. */
     LiveMembers(Assignment.Builder next, MembershipPolicy membership, Observation cluster) {
         this.cluster = cluster;
         this.membership = membership;
+        this.probes = cluster.compareProbes();
         for (MemberEntry.Builder entry : next.getMembersBuilderList()) {
             if (entry.getLive()) {
                 entries.put(entry.getMember().getIncarnation(), entry);
@@ -63,23 +58,25 @@ final class LiveMembers {
         this.refusingMembers = selectMembers(member ->
                 cluster.getHealth(member).isAlive() && !getCredentials(member).equals(credentials));
         this.reportedMembers = selectReportedMembers();
-        this.impairedMembers = selectMembers(this::isImpaired);
-        this.activeMembers = selectMembers(member -> receivesAppends(member) && !isImpaired(member));
     }
 
     Set<Long> getIncarnations() {
         return entries.keySet();
     }
 
-    Map<Long, Availability> getAvailabilities() {
+    /** Omits the members that are excluded as slow, which thus fail over. Their handoffs would stall appends for longer. */
+    Map<Long, MemberPlacement> getPlacements() {
         boolean avoidsRefusing = entries.keySet().stream()
                 .anyMatch(
                         member -> !isRefusing(member) && getAvailability(member).isDestination());
-        return Maps.toMap(entries.keySet(), member -> {
+        return Maps.toMap(selectMembers(member -> !isSlow(member)), member -> {
             Availability availability = getAvailability(member);
-            return avoidsRefusing && isRefusing(member) && availability.isDestination()
-                    ? Availability.DEGRADED
-                    : availability;
+            return new MemberPlacement(
+                    avoidsRefusing && isRefusing(member) && availability.isDestination()
+                            ? Availability.DEGRADED
+                            : availability,
+                    getUptime(member),
+                    (double) getHealth(member).weightPercent() / MemberHealth.FULL_PERCENT);
         });
     }
 
@@ -91,70 +88,32 @@ final class LiveMembers {
         return entries.containsKey(member) && getEntry(member).getDraining();
     }
 
-    boolean isDamped() {
-        return membership.isDamped(cluster.nowNanos());
+    Duration getStoreFailoverDelay() {
+        return membership.getFailoverDelay(Suspicion.STORE_FAILURE, cluster);
+    }
+
+    /** Returns whether the clients of {@code member} may have queued appends, which a new owner would receive at once. */
+    boolean mayHaveBacklog(long member) {
+        return cluster.getHealth(member).isCongested()
+                || isSlow(member);
     }
 
     /** Returns the other members that can take the containers of {@code member}. */
     List<Long> getAlternatives(long member) {
-        return List.copyOf(selectMembers(other -> other != member
-                && getAvailability(other).isDestination()
-                && !cluster.getHealth(other).isCongested()));
+        return getOtherDestinations(member).stream()
+                .filter(other -> !cluster.getHealth(other).isCongested())
+                .toList();
     }
 
-    /** Returns whether, apart from {@code member}, at least as many members are active as impaired. */
-    boolean isFaultLocal(long member) {
-        return countOthers(activeMembers, member) >= countOthers(impairedMembers, member);
-    }
-
-    /**
-     * Like {@link #isFaultLocal}, but ignores reports. They are no evidence about the store, and any one client could otherwise
-     * keep containers on a stalled {@code member} by reporting the others.
-     */
+    /** Returns whether, apart from {@code member}, at least as many members receive appends without delay as wait or have failed. */
     boolean isStallLocal(long member) {
-        return countOthers(selectMembers(other -> receivesAppends(other) && !isFailedOrWaiting(other)), member)
-                >= countOthers(selectMembers(this::isFailedOrWaiting), member);
-    }
-
-    /** Returns whether at least half of the other members are active. */
-    boolean areOthersActive(long member) {
-        return 2 * countOthers(activeMembers, member) >= entries.size() - 1;
+        return isFaultLocal(member, this::isFailedOrWaiting);
     }
 
     /** Returns whether {@code member} does not see or complete all that clients offer, so that its load is too low. */
     boolean hasUnservedDemand(long member) {
-        return (reportedMembers.contains(member) || cluster.getHealth(member).isStalled()) && isFaultLocal(member);
-    }
-
-    /** Ends the exclusions that are due, and excludes the members that are slow, get wrong reads or that clients report. */
-    void updateExclusions() {
-        long nowNanos = cluster.nowNanos();
-        Set<Long> included = selectMembers(member -> !isExcluded(member));
-        Set<Long> saturated = selectMembers(
-                member -> !isExcluded(member) && getState(member).isCongestedFor(member, SLOW_PERIOD, nowNanos));
-        boolean overloaded = 2 * saturated.size() > included.size();
-        boolean noDestination =
-                included.stream().allMatch(member -> getEntry(member).getDraining());
-        double meanLoad =
-                entries.keySet().stream().mapToLong(this::getLoad).average().orElse(0);
-        entries.forEach((member, entry) -> {
-            if (isExcluded(member)) {
-                if (noDestination
-                        || !(getState(member).isOnProbation(member, nowNanos) || hasWrongReads(member))
-                        || (overloaded && entry.getExclusion() == Exclusion.SLOW)) {
-                    entry.clearExclusion();
-                }
-            } else if (hasWrongReads(member)) {
-                recordFault(member, Exclusion.WRONG_READS, /* mayWork= */ false);
-            } else if (isUnusable(member)) {
-                recordFault(member, Exclusion.UNUSABLE, /* mayWork= */ false);
-            } else if (saturated.contains(member)
-                    && !overloaded
-                    && (double) getLoad(member) < MAX_SLOW_LOAD_RATIO * meanLoad
-                    && isFaultLocal(member)) {
-                recordFault(member, Exclusion.SLOW, /* mayWork= */ false);
-            }
-        });
+        return (reportedMembers.contains(member) || cluster.getHealth(member).isStalled())
+                && isFaultLocal(member, this::isImpaired);
     }
 
     /** Gives {@code member} no container in this round, because a trial has yet to show whether it works. */
@@ -162,37 +121,70 @@ final class LiveMembers {
         suspects.add(member);
     }
 
-    /** Excludes {@code member}, if it is live. If it {@code mayWork}, or some clients use it, it keeps its containers. */
-    void recordFault(long member, Exclusion fault, boolean mayWork) {
-        if (!entries.containsKey(member) || isExcluded(member)) {
+    /** Records that a container stalled on {@code member} and works on another. If it {@code mayWork}, it keeps its containers. */
+    void recordStall(long member, boolean mayWork) {
+        if (!entries.containsKey(member) || getHealth(member).isExcluded()) {
             return;
         }
-        boolean keepsContainers = mayWork || (fault == Exclusion.UNUSABLE && receivesAppends(member));
-        if (!keepsContainers
-                && !selectMembers(other ->
-                                other != member && getAvailability(other).isDestination())
-                        .isEmpty()) {
-            getEntry(member).setExclusion(fault);
-        } else if (fault == Exclusion.STALLED
-                ? !getState(member).isOnProbationAfterStall(member, cluster.nowNanos())
-                : keepsContainers) {
-            getState(member).recordFault(fault, cluster.nowNanos());
+        if (!mayWork && !getOtherDestinations(member).isEmpty()) {
+            stalledMembers.add(member);
+        } else if (!getState(member).isInBackoffAfterStall(member, cluster.nowNanos())) {
+            getState(member).recordFault(Exclusion.STALLED, cluster.nowNanos());
         }
+    }
+
+    /** Writes each member's next weight and exclusion into its entry. Weights rise only if {@code recoveryDue}. */
+    void updateHealths(boolean recoveryDue) {
+        List<HealthPolicy.Input> inputs = entries.keySet().stream()
+                .map(member -> new HealthPolicy.Input(
+                        member,
+                        getHealth(member),
+                        probes.computeScorePercent(cluster.getHealth(member)),
+                        findFault(member),
+                        getStatus(member)))
+                .toList();
+        HealthPolicy.planHealth(inputs, membership.countFailedNodes(), recoveryDue)
+                .forEach((member, health) -> health.writeTo(getEntry(member)));
+    }
+
+    private Exclusion findFault(long member) {
+        if (hasWrongReads(member)) {
+            return Exclusion.WRONG_READS;
+        }
+        if (stalledMembers.contains(member)) {
+            return Exclusion.STALLED;
+        }
+        return isUnusable(member) ? Exclusion.UNUSABLE : Exclusion.NOT_EXCLUDED;
+    }
+
+    private HealthPolicy.Status getStatus(long member) {
+        if (getEntry(member).getDraining()) {
+            return HealthPolicy.Status.DRAINING;
+        }
+        if (!cluster.getHealth(member).isAlive()) {
+            return HealthPolicy.Status.UNKNOWN;
+        }
+        return getAvailabilityIfIncluded(member).isDestination()
+                ? HealthPolicy.Status.ACCEPTING
+                : HealthPolicy.Status.UNAVAILABLE;
     }
 
     /**
      * A report may be wrong, and its sender can have its calls forwarded. So it counts only if forwarding may fail too,
-     * because a monitor has lost the member or the member lacks a credential, or if its sender could also drain the member
-     * and no client reaches that.
+     * because a monitor has lost the member or the member lacks a credential.
      */
     private Set<Long> selectReportedMembers() {
         Set<Long> reported = collectMembers(Heartbeat::getReportedMembersList);
-        Set<Long> adminReported = collectMembers(Heartbeat::getAdminReportedMembersList);
         Set<Long> lost = collectMembers(Heartbeat::getLostPeersList);
         return selectMembers(
-                member -> (reported.contains(member) && (lost.contains(member) || refusingMembers.contains(member)))
-                        || (adminReported.contains(member)
-                                && !cluster.getHealth(member).heartbeat().getReceivesCalls()));
+                member -> reported.contains(member) && (lost.contains(member) || refusingMembers.contains(member)));
+    }
+
+    private boolean isFaultLocal(long member, LongPredicate isImpaired) {
+        return selectMembers(other -> other != member && receivesAppends(other) && !isImpaired.test(other))
+                        .size()
+                >= selectMembers(other -> other != member && isImpaired.test(other))
+                        .size();
     }
 
     private Set<Long> collectMembers(Function<Heartbeat, List<Long>> field) {
@@ -201,27 +193,35 @@ final class LiveMembers {
                 .collect(Collectors.toSet());
     }
 
-    /** A report about a starting process may concern its predecessor, and one during damping may be due to congestion. */
+    /** A report about a starting process may concern its predecessor, and one during a shared fault may be due to that. */
     private boolean isUnusable(long member) {
         return reportedMembers.contains(member)
                 && cluster.getHealth(member).heartbeat().getContainersCount() > 0
                 && !receivesAppends(member)
                 && getUptime(member) != Uptime.STARTING
-                && !isDamped()
-                && isFaultLocal(member);
+                && membership.getFailoverDelay(Suspicion.SILENCE, cluster).isZero()
+                && isFaultLocal(member, this::isImpaired);
+    }
+
+    private Set<Long> getOtherDestinations(long member) {
+        return selectMembers(other -> other != member && getAvailability(other).isDestination());
     }
 
     private Availability getAvailability(long member) {
+        return getEntry(member).getDraining() || getHealth(member).isExcluded()
+                ? Availability.DRAINING
+                : getAvailabilityIfIncluded(member);
+    }
+
+    private Availability getAvailabilityIfIncluded(long member) {
         PeerHealth health = cluster.getHealth(member);
-        if (getEntry(member).getDraining() || isExcluded(member)) {
-            return Availability.DRAINING;
-        }
-        if (suspects.contains(member) || getState(member).isOnProbationAfterStall(member, cluster.nowNanos())) {
+        if (suspects.contains(member) || getState(member).isInBackoffAfterStall(member, cluster.nowNanos())) {
             return Availability.STALLED;
         }
         if (!cluster.reachesZooKeeper(member)
-                || getState(member).isOnProbation(member, cluster.nowNanos())
+                || getState(member).isInBackoff(member, cluster.nowNanos())
                 || health.isFailed()
+                || probes.hasPausedOnce(health)
                 || health.hasStoreHealth(StoreHealth.UNREACHABLE)
                 || hasUnservedDemand(member)) {
             return Availability.DEGRADED;
@@ -248,8 +248,12 @@ final class LiveMembers {
         return health.isFailed() || health.isWaitingForStore();
     }
 
-    private boolean isExcluded(long member) {
-        return getEntry(member).getExclusion() != Exclusion.NOT_EXCLUDED;
+    private boolean isSlow(long member) {
+        return entries.containsKey(member) && getHealth(member).exclusion() == Exclusion.SLOW;
+    }
+
+    private MemberHealth getHealth(long member) {
+        return MemberHealth.readFrom(getEntry(member));
     }
 
     private boolean hasWrongReads(long member) {
@@ -258,10 +262,6 @@ final class LiveMembers {
 
     private boolean receivesAppends(long member) {
         return cluster.getHealth(member).heartbeat().getReceivesAppends();
-    }
-
-    private long getLoad(long member) {
-        return cluster.getHealth(member).getLoadBytesPerSecond();
     }
 
     private MemberEntry.Builder getEntry(long member) {
@@ -274,9 +274,5 @@ final class LiveMembers {
 
     private Set<Long> selectMembers(LongPredicate predicate) {
         return entries.keySet().stream().filter(predicate::test).collect(Collectors.toCollection(LinkedHashSet::new));
-    }
-
-    private static int countOthers(Set<Long> members, long member) {
-        return members.size() - (members.contains(member) ? 1 : 0);
     }
 }

@@ -8,16 +8,17 @@ import java.time.Duration;
 
 /**
  * What an observer remembers of one node id, over all its processes, so that a crash loop counts. Every member follows
- * the assignment with one of these for each node id, so an election loses none. Not thread-safe.
+ * the assignment with one of these for each node id, so an election loses none. During its placement <em>backoff</em>, a member
+ * receives no container. Not thread-safe.
  *
  * <table>
  *   <caption>Transitions</caption>
  *   <tr><th>To<th>When<th>Effect
- *   <tr><td>JOINING<td>Another process has the node id<td>The uptime restarts. A first failure's probation ends
- *   <tr><td>LIVE<td>The entry is live<td>After FAILED, the probation restarts, since the process may still be overloaded
- *   <tr><td>EXCLUDED<td>The entry has an exclusion<td>The probation doubles, and the exclusion lasts as long
+ *   <tr><td>JOINING<td>Another process has the node id<td>The uptime restarts. A first failure's backoff ends
+ *   <tr><td>LIVE<td>The entry is live<td>After FAILED, the backoff restarts, since the process may still be overloaded
+ *   <tr><td>EXCLUDED<td>The entry has an exclusion<td>The backoff doubles
  *   <tr><td>DRAINING<td>The entry is draining<td>The end of the process is no failure
- *   <tr><td>FAILED<td>A LIVE or EXCLUDED entry is no longer live<td>The probation doubles
+ *   <tr><td>FAILED<td>A LIVE or EXCLUDED entry is no longer live<td>The backoff doubles
  * </table>
  */
 final class MemberStateMachine {
@@ -29,24 +30,28 @@ final class MemberStateMachine {
     /** How long failures and drains are remembered. It covers a rolling restart. */
     private static final Duration RETENTION = Duration.ofMinutes(15);
 
-    private static final Duration MIN_PROBATION = Duration.ofSeconds(5);
-    private static final Duration MAX_PROBATION = MIN_PROBATION.multipliedBy(64);
+    private static final Duration MIN_BACKOFF = Duration.ofSeconds(5);
+    private static final Duration MAX_BACKOFF = MIN_BACKOFF.multipliedBy(64);
 
-    /** Only clients' appends can show that an excluded member has recovered, and each such test may stall them. */
-    private static final Duration MIN_EXCLUSION = MIN_PROBATION.multipliedBy(8);
+    /** The probes of an idle member may miss its fault, so a member that is excluded repeatedly returns ever later. */
+    private static final Duration MIN_EXCLUSION_BACKOFF = MIN_BACKOFF.multipliedBy(8);
 
-    private final Timer probationPeriod = new Timer();
+    private final Timer backoffPeriod = new Timer();
 
-    private Duration probation = Duration.ZERO;
-    private boolean probationAfterStall;
+    private Duration backoff = Duration.ZERO;
+    private boolean backoffAfterStall;
     private State state = State.JOINING;
     private State predecessorState = State.JOINING;
     private Suspicion suspicion = Suspicion.NONE;
+    private Suspicion lastSuspicion = Suspicion.NONE;
+
+    /** The suspicion that caused the backoff, if the same process has returned from it. */
+    private Suspicion falseSuspicion = Suspicion.NONE;
+
     private long incarnation;
     private long admissionNanos;
     private long transitionNanos;
     private long suspicionStartNanos;
-    private long lastUncongestedNanos;
 
     private enum State {
         JOINING,
@@ -75,9 +80,10 @@ final class MemberStateMachine {
             applyRemoval(nowNanos);
         } else if (entry.getExclusion() == Exclusion.NOT_EXCLUDED) {
             if (state == State.FAILED) {
-                probationPeriod.extendDeadline(probation, nowNanos);
+                falseSuspicion = lastSuspicion;
+                backoffPeriod.extendDeadline(backoff, nowNanos);
             } else if (state == State.EXCLUDED) {
-                probationPeriod.clear();
+                backoffPeriod.clear();
             }
             transitionTo(State.LIVE, nowNanos);
         } else if (state != State.EXCLUDED) {
@@ -89,25 +95,33 @@ final class MemberStateMachine {
     /** Records that the current process is not live. */
     void applyRemoval(long nowNanos) {
         if (state == State.LIVE || state == State.EXCLUDED) {
-            doubleProbation(MIN_PROBATION, nowNanos);
+            doubleBackoff(MIN_BACKOFF, nowNanos);
             transitionTo(State.FAILED, nowNanos);
         }
     }
 
-    /** Starts the probation that {@code fault} causes. A slow member stalls appends for longest before it is detected. */
+    /** Starts the backoff that {@code fault} causes. */
     void recordFault(Exclusion fault, long nowNanos) {
-        doubleProbation(fault == Exclusion.SLOW ? MAX_PROBATION : MIN_EXCLUSION, nowNanos);
-        probationAfterStall = fault == Exclusion.STALLED;
+        doubleBackoff(MIN_EXCLUSION_BACKOFF, nowNanos);
+        backoffAfterStall = fault == Exclusion.STALLED;
     }
 
-    void recordHealth(Suspicion newSuspicion, boolean congested, long nowNanos) {
-        if (newSuspicion != suspicion) {
-            suspicion = newSuspicion;
-            suspicionStartNanos = nowNanos;
+    /** A false suspicion that recurs during its backoff restarts the backoff, even if it caused no failover. */
+    void recordSuspicion(Suspicion newSuspicion, long nowNanos) {
+        if (newSuspicion == suspicion) {
+            return;
         }
-        if (!congested) {
-            lastUncongestedNanos = nowNanos;
+        if (suspicion != Suspicion.NONE && wasFalselySuspected(suspicion, nowNanos)) {
+            backoffPeriod.extendDeadline(backoff, nowNanos);
         }
+        suspicion = newSuspicion;
+        suspicionStartNanos = nowNanos;
+        lastSuspicion = newSuspicion == Suspicion.NONE ? lastSuspicion : newSuspicion;
+    }
+
+    /** Returns whether the process is in the backoff that follows its return from a failover for {@code cause}. */
+    boolean wasFalselySuspected(Suspicion cause, long nowNanos) {
+        return falseSuspicion == cause && backoffPeriod.isRunning(nowNanos);
     }
 
     Suspicion getSuspicion() {
@@ -118,23 +132,20 @@ final class MemberStateMachine {
         return suspicionStartNanos;
     }
 
-    boolean hasFailed(long member) {
-        return member == incarnation && state == State.FAILED;
-    }
-
-    boolean isCongestedFor(long member, Duration duration, long nowNanos) {
-        return member == incarnation && nowNanos - lastUncongestedNanos >= duration.toNanos();
+    /** Returns whether the node has failed, and no process of it has been admitted since. */
+    boolean hasFailed() {
+        return state == State.FAILED || (state == State.JOINING && predecessorState == State.FAILED);
     }
 
     /** Returns whether {@code member}, a process with this node id, must receive no container. */
-    boolean isOnProbation(long member, long nowNanos) {
+    boolean isInBackoff(long member, long nowNanos) {
         return member == incarnation
-                ? state == State.FAILED || probationPeriod.isRunning(nowNanos)
-                : probationPeriod.isRunning(nowNanos) && !probation.equals(MIN_PROBATION);
+                ? state == State.FAILED || backoffPeriod.isRunning(nowNanos)
+                : backoffPeriod.isRunning(nowNanos) && !backoff.equals(MIN_BACKOFF);
     }
 
-    boolean isOnProbationAfterStall(long member, long nowNanos) {
-        return member == incarnation && probationAfterStall && probationPeriod.isRunning(nowNanos);
+    boolean isInBackoffAfterStall(long member, long nowNanos) {
+        return member == incarnation && backoffAfterStall && backoffPeriod.isRunning(nowNanos);
     }
 
     /** Returns whether the process is new and its predecessor failed, so that it may fail in the same way. */
@@ -155,14 +166,16 @@ final class MemberStateMachine {
     }
 
     private void transitionToJoining(long newIncarnation, long nowNanos) {
-        if (!isOnProbation(newIncarnation, nowNanos)) {
-            probationPeriod.clear();
+        if (!isInBackoff(newIncarnation, nowNanos)) {
+            backoffPeriod.clear();
         }
 
         incarnation = newIncarnation;
         predecessorState = state;
         admissionNanos = nowNanos;
-        recordHealth(Suspicion.NONE, false, nowNanos);
+        falseSuspicion = Suspicion.NONE;
+        lastSuspicion = Suspicion.NONE;
+        recordSuspicion(Suspicion.NONE, nowNanos);
         transitionTo(State.JOINING, nowNanos);
     }
 
@@ -173,16 +186,17 @@ final class MemberStateMachine {
         }
     }
 
-    private void doubleProbation(Duration minimum, long nowNanos) {
+    private void doubleBackoff(Duration minimum, long nowNanos) {
         recordEvent(nowNanos);
-        probationAfterStall = false;
-        probation = Comparators.min(MAX_PROBATION, Comparators.max(minimum, probation.multipliedBy(2)));
-        probationPeriod.extendDeadline(probation, nowNanos);
+        backoffAfterStall = false;
+        falseSuspicion = Suspicion.NONE;
+        backoff = Comparators.min(MAX_BACKOFF, Comparators.max(minimum, backoff.multipliedBy(2)));
+        backoffPeriod.extendDeadline(backoff, nowNanos);
     }
 
     private void recordEvent(long nowNanos) {
         if (isHistoryExpired(nowNanos)) {
-            probation = Duration.ZERO;
+            backoff = Duration.ZERO;
         }
         transitionNanos = nowNanos;
     }

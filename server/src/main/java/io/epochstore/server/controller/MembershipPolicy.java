@@ -1,5 +1,10 @@
 package io.epochstore.server.controller;
 
+import java.time.Duration;
+import java.util.stream.Stream;
+import io.epochstore.protocol.v1.peer.ProbeResult;
+import io.epochstore.server.health.HealthPolicy;
+import io.epochstore.server.health.MemberHealth;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
@@ -18,28 +23,43 @@ final class MembershipPolicy {
     /** Bounds what node ids that never return add to each delta. */
     private static final int MAX_DRAINED_MEMBERS = 64;
 
-    private final Map<String, MemberStateMachine> statesByNodeId = new HashMap<>();
+    /** How long a suspicion must last while the whole cluster is impaired, to which a failover would add load. */
+    private static final Duration SHARED_FAULT_DELAY = Duration.ofSeconds(15);
 
-    // Separate, so that a congested path to the store does not delay the failover of a paused member.
-    private final FailoverDamping silences = new FailoverDamping();
-    private final FailoverDamping storeFailures = new FailoverDamping();
+    private final Map<String, MemberStateMachine> statesByNodeId = new HashMap<>();
 
     MemberStateMachine getState(Member member) {
         return statesByNodeId.computeIfAbsent(member.getNodeId(), _ -> new MemberStateMachine());
     }
 
-    boolean isDamped(long nowNanos) {
-        return silences.isDamped(nowNanos) || storeFailures.isDamped(nowNanos);
+    /** Returns how many nodes have recently failed and not returned. */
+    int countFailedNodes() {
+        return (int) statesByNodeId.values().stream()
+                .filter(MemberStateMachine::hasFailed)
+                .count();
     }
 
-    /** Advances the state machines and the damping. Every member calls this, so an election keeps them. */
+    /**
+     * Returns how long a {@code suspicion} must last before it causes a failover. That is zero, unless the probes of most members
+     * show a possible cause, or over a third of the members have just returned from such a failover.
+     */
+    Duration getFailoverDelay(Suspicion suspicion, Observation cluster) {
+        Stream<ProbeResult.Kind> causes = suspicion == Suspicion.SILENCE
+                ? Stream.of(ProbeResult.Kind.SCHEDULING, ProbeResult.Kind.PEER)
+                : Stream.of(ProbeResult.Kind.CHUNK_STORE, ProbeResult.Kind.LOG_STORE);
+        long returnedCount = statesByNodeId.values().stream()
+                .filter(state -> state.wasFalselySuspected(suspicion, cluster.nowNanos()))
+                .count();
+        return returnedCount > HealthPolicy.getMaxUnavailableCount(cluster.view().assignment().getMembersCount())
+                        || causes.anyMatch(cluster.compareProbes()::isFaultShared)
+                ? SHARED_FAULT_DELAY
+                : Duration.ZERO;
+    }
+
+    /** Advances the state machines. Every member calls this, so an election keeps them. */
     void observeMembers(Observation cluster) {
         Assignment assignment = cluster.view().assignment();
         long nowNanos = cluster.nowNanos();
-        if (cluster.getController() != cluster.self()) {
-            silences.inheritDamping(assignment.getSilenceFailoverDamped(), nowNanos);
-            storeFailures.inheritDamping(assignment.getStoreFailoverDamped(), nowNanos);
-        }
         Map<String, MemberEntry> entries = new LinkedHashMap<>();
         for (MemberEntry entry : assignment.getMembersList()) {
             entries.merge(entry.getMember().getNodeId(), entry, (older, newer) -> older.getLive() ? older : newer);
@@ -66,16 +86,15 @@ final class MembershipPolicy {
         return state != null && state.mayBeInCrashLoop(nowNanos);
     }
 
-    /** Returns whether the silence of {@code member} justifies its failover although it still has a session. */
-    boolean isSilenceConfirmed(Member member, long nowNanos) {
-        return silences.isConfirmed(getState(member).getSuspicionStartNanos(), nowNanos);
+    /** Returns whether the current {@code suspicion} of {@code member} justifies its failover although it still has a session. */
+    boolean isConfirmed(Suspicion suspicion, Member member, Observation cluster) {
+        return cluster.nowNanos() - getState(member).getSuspicionStartNanos()
+                >= getFailoverDelay(suspicion, cluster).toNanos();
     }
 
     /** Rewrites the members of {@code next}. At most one process of each node id is live. */
     void updateMembers(Assignment.Builder next, Observation cluster) {
-        next.setSilenceFailoverDamped(silences.isDamped(cluster.nowNanos()))
-                .setStoreFailoverDamped(storeFailures.isDamped(cluster.nowNanos()))
-                .clearMembers();
+        next.clearMembers();
         Collection<MemberEntry> entries = admitMembers(cluster.view());
         // A second process must not displace one that works, but it replaces one that has been drained.
         Comparator<MemberEntry> precedence = Comparator.comparing((MemberEntry entry) ->
@@ -93,11 +112,13 @@ final class MembershipPolicy {
                         (older, newer) -> precedence.compare(older, newer) > 0 ? older : newer));
         for (MemberEntry entry : entries) {
             if (entry.equals(liveEntries.get(entry.getMember().getNodeId()))) {
-                next.addMembers(entry.toBuilder().setLive(true));
+                MemberEntry.Builder live = entry.toBuilder().setLive(true);
+                boolean returns = !entry.getLive() && isReturnGradual(entry.getMember(), liveEntries.values(), cluster);
+                next.addMembers(returns ? MemberHealth.RETURNED.writeTo(live) : live);
             } else if (cluster.view()
                     .registrations()
                     .containsKey(entry.getMember().getIncarnation())) {
-                next.addMembers(entry.toBuilder().setLive(false).clearExclusion());
+                next.addMembers(MemberHealth.HEALTHY.writeTo(entry.toBuilder().setLive(false)));
             } else if (entry.getDraining()) {
                 next.addDrainedMembersBuilder()
                         .setNodeId(entry.getMember().getNodeId())
@@ -105,6 +126,13 @@ final class MembershipPolicy {
             }
         }
         removeObsoleteDrains(next);
+    }
+
+    /** A node that has failed takes its load back gradually, except in a cold start, in which no other node carries it. */
+    private boolean isReturnGradual(Member member, Collection<MemberEntry> liveEntries, Observation cluster) {
+        return getState(member).hasFailed()
+                && liveEntries.stream()
+                        .anyMatch(entry -> cluster.view().hasContainers(entry.getMember().getIncarnation()));
     }
 
     /** A drain is kept until its process returns, whose entry then has it, or until its node has restarted. */
@@ -131,17 +159,7 @@ final class MembershipPolicy {
                 && (previous == Suspicion.STORE_FAILURE || cluster.isStoreFailureLocal(entry.getMember()))) {
             current = Suspicion.STORE_FAILURE;
         }
-        if (health.isAlive() && current != previous) {
-            if (previous == Suspicion.STORE_FAILURE) {
-                storeFailures.recordRecovery(state.getSuspicionStartNanos(), cluster.nowNanos());
-            } else if (previous == Suspicion.SILENCE
-                    && (cluster.getController() == cluster.self() || !entry.getLive())) {
-                // A silence that the controller did not act on may be this member's own overload, as when a new
-                // standby opens its connections. It must not damp the failovers of the whole cluster after an election.
-                silences.recordRecovery(state.getSuspicionStartNanos(), cluster.nowNanos());
-            }
-        }
-        state.recordHealth(current, health.isCongested(), cluster.nowNanos());
+        state.recordSuspicion(current, cluster.nowNanos());
     }
 
     /** Appends the newly registered members, which are not live before their first heartbeat. */
@@ -168,13 +186,13 @@ final class MembershipPolicy {
             case PeerHealth.Alive _ ->
                 !cluster.lacksStore(member) || (entry.getLive() && !isStoreFailureConfirmed(member, cluster));
             case PeerHealth.Missing.UNKNOWN -> entry.getLive();
-            case PeerHealth.Missing.SILENT -> entry.getLive() && !isSilenceConfirmed(member, cluster.nowNanos());
+            case PeerHealth.Missing.SILENT -> entry.getLive() && !isConfirmed(Suspicion.SILENCE, member, cluster);
             case PeerHealth.Missing.REFUSED -> false;
         };
     }
 
     private boolean isStoreFailureConfirmed(Member member, Observation cluster) {
         return cluster.isStoreFailureLocal(member)
-                && storeFailures.isConfirmed(getState(member).getSuspicionStartNanos(), cluster.nowNanos());
+                && isConfirmed(Suspicion.STORE_FAILURE, member, cluster);
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.server.controller;
 
+import io.epochstore.server.health.ProbeComparison;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntryOrBuilder;
@@ -31,6 +32,11 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
 
     PeerHealth getHealth(MemberEntryOrBuilder entry) {
         return getHealth(entry.getMember().getIncarnation());
+    }
+
+    /** Returns the comparison of the live members' probes. */
+    ProbeComparison compareProbes() {
+        return new ProbeComparison(view.getLiveMembers().stream().map(this::getHealth).toList());
     }
 
     /** Returns the containers that {@code member} reports, except for instances that predate an accepted restore. */

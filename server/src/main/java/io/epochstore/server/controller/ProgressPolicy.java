@@ -18,13 +18,15 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 
 /**
- * Finds the members that send heartbeats but do not serve their containers. Not thread-safe.
+ * Moves the containers that stall on a member whose probes may succeed, as after a defect or a fault of some keys. Not thread-safe.
  *
- * <p>A container without progress does not show whether its owner, its objects or its clients are the cause. So it is
- * moved once, as a <em>trial</em>. If it then makes progress, the fault was the previous owner's.
+ * <p>A stall does not show whether the owner or the container's objects are the cause. So the container is moved once, as a
+ * <em>trial</em>. If it then makes progress, the fault was the previous owner's.
  */
 final class ProgressPolicy {
-    private final IntFunction<AppendArrivals> arrivals;
+    /** Ends a trial in which no append arrives. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(3);
+
     private final Map<Integer, Trial> trialsByContainer = new TreeMap<>();
 
     /** After a fault that most members had, their retries succeed at different times. */
@@ -37,11 +39,7 @@ final class ProgressPolicy {
      * @param idleTimeout ends a trial in which no append arrives
      */
     private record Trial(
-            long suspect, Exclusion fault, boolean needsAppend, boolean suspectMayWork, Timer idleTimeout) {}
-
-    ProgressPolicy(IntFunction<AppendArrivals> arrivals) {
-        this.arrivals = arrivals;
-    }
+            long suspect, boolean needsAppend, boolean suspectMayWork, Timer idleTimeout) {}
 
     /** Concludes and starts trials. A container that it leaves without an owner in {@code next} must be placed. */
     void updateTrials(Assignment.Builder next, LiveMembers members, Observation cluster) {
@@ -57,7 +55,6 @@ final class ProgressPolicy {
         for (long member : members.getIncarnations()) {
             startTrialsOfFailedHandoffs(next, member, cluster);
             failOverStalledContainers(next, member, members, cluster);
-            handOffStoppedContainer(next, member, members, cluster);
             handOffOverdueCheckpoints(next, member, members, cluster);
         }
         trialsByContainer.values().forEach(trial -> members.addSuspect(trial.suspect()));
@@ -69,9 +66,9 @@ final class ProgressPolicy {
         if (report.getWaitMillis() >= PeerHealth.STALL_TIMEOUT.toMillis()) {
             // Only stalls on two different owners show that the container is the cause. Otherwise it needs another
             // trial.
-            return owner == trial.suspect() || trial.fault() != Exclusion.STALLED
+            return owner == trial.suspect()
                     ? Optional.empty()
-                    : Optional.of(new Trial(NO_MEMBER, trial.fault(), true, false, new Timer()));
+                    : Optional.of(new Trial(NO_MEMBER, true, false, new Timer()));
         }
         if (report.getState() == HostedContainer.State.FAILED && report.getWaitMillis() == 0) {
             return Optional.empty(); // The container is damaged.
@@ -82,10 +79,10 @@ final class ProgressPolicy {
             return Optional.of(trial);
         }
         if (owner != trial.suspect() && (report.getAppendCount() > 0 || !trial.needsAppend())) {
-            members.recordFault(trial.suspect(), trial.fault(), trial.suspectMayWork());
+            members.recordStall(trial.suspect(), trial.suspectMayWork());
             return Optional.empty();
         }
-        return Optional.of(trial).filter(_ -> !trial.idleTimeout().pollExpired(AppendArrivals.STOP_TIMEOUT, nowNanos));
+        return Optional.of(trial).filter(_ -> !trial.idleTimeout().pollExpired(IDLE_TIMEOUT, nowNanos));
     }
 
     /** An owner that has handed off reopens only without a target, so a drain must not choose {@code target} again at once. */
@@ -101,7 +98,7 @@ final class ProgressPolicy {
                             .filter(own -> own.getState() == HostedContainer.State.SERVING)
                             .isEmpty()) {
                 trialsByContainer.putIfAbsent(
-                        containerId, new Trial(target, Exclusion.STALLED, false, true, new Timer()));
+                        containerId, new Trial(target, false, true, new Timer()));
             }
         }
     }
@@ -118,8 +115,7 @@ final class ProgressPolicy {
             return;
         }
         boolean hasAlternative = !members.getAlternatives(member).isEmpty();
-        Duration timeout =
-                PeerHealth.STALL_TIMEOUT.plus(members.isDamped() ? FailoverDamping.DAMPED_DELAY : Duration.ZERO);
+        Duration timeout = PeerHealth.STALL_TIMEOUT.plus(members.getStoreFailoverDelay());
         for (HostedContainer report : cluster.getHealth(member).heartbeat().getContainersList()) {
             ContainerEntry.Builder entry = next.getContainersBuilder(report.getContainerId());
             if (report.getWaitMillis() < timeout.toMillis()
@@ -138,43 +134,14 @@ final class ProgressPolicy {
             }
             boolean serving = report.getState() == HostedContainer.State.SERVING;
             trialsByContainer.put(
-                    report.getContainerId(), new Trial(member, Exclusion.STALLED, serving, false, new Timer()));
+                    report.getContainerId(), new Trial(member, serving, false, new Timer()));
         }
     }
 
-    /** Moves at most one container, because its clients may just have finished. */
-    private void handOffStoppedContainer(
-            Assignment.Builder next, long member, LiveMembers members, Observation cluster) {
-        Heartbeat heartbeat = cluster.getHealth(member).heartbeat();
-        List<Integer> stoppedIds = heartbeat.getContainersList().stream()
-                .map(HostedContainer::getContainerId)
-                .filter(containerId -> arrivals.apply(containerId).hasStopped()
-                        && ContainerEntries.isSettledOn(next.getContainers(containerId), member))
-                .toList();
-        if (stoppedIds.isEmpty()
-                || cluster.getHealth(member).isWaitingForStore()
-                || members.isDamped()
-                || !members.isFaultLocal(member)
-                || trialsByContainer.values().stream().anyMatch(trial -> trial.suspect() == member)) {
-            return;
-        }
-        // Segments are hashed to containers, so clients that finish rarely leave exactly one member without appends.
-        boolean memberStopped = stoppedIds.size() >= Math.min(2, heartbeat.getContainersCount())
-                && !heartbeat.getReceivesAppends()
-                && members.areOthersActive(member);
-        stoppedIds.stream()
-                .filter(containerId ->
-                        memberStopped || arrivals.apply(containerId).hasStoppedAtMove())
-                .findFirst()
-                .ifPresent(containerId -> startHandoffTrial(
-                        next,
-                        containerId,
-                        members,
-                        cluster,
-                        new Trial(member, Exclusion.UNUSABLE, true, heartbeat.getReceivesCalls(), new Timer())));
-    }
-
-    /** The next owner has free memory, so its appends do not show that it can checkpoint, and exclude nobody. */
+    /**
+     * Moves the containers of {@code member} whose {@code checkpointWaitMillis} has reached the stall timeout, to a member
+     * without such a container. Does not exclude {@code member}, because appends succeed on any member with free memory.
+     */
     private void handOffOverdueCheckpoints(
             Assignment.Builder next, long member, LiveMembers members, Observation cluster) {
         for (HostedContainer report : cluster.getReports(member)) {
@@ -183,36 +150,18 @@ final class ProgressPolicy {
                     && !trialsByContainer.containsKey(containerId)
                     && ContainerEntries.isSettledOn(next.getContainers(containerId), member)
                     && !cluster.getHealth(member).hasStoreHealth(StoreHealth.UNREACHABLE)) {
-                startHandoffTrial(
-                        next,
-                        containerId,
-                        members,
-                        cluster,
-                        new Trial(member, Exclusion.STALLED, true, true, new Timer()));
+                selectTarget(members.getAlternatives(member), cluster).ifPresent(target -> {
+                    next.getContainersBuilder(containerId).setTarget(target).setPinned(false);
+                    trialsByContainer.put(containerId, new Trial(member, true, true, new Timer()));
+                });
             }
         }
     }
 
-    /** Does nothing if every other member has an overdue checkpoint, and so no memory for the container. */
-    private void startHandoffTrial(
-            Assignment.Builder next, int containerId, LiveMembers members, Observation cluster, Trial trial) {
-        List<Long> candidates = members.getAlternatives(trial.suspect()).stream()
+    private static Optional<Long> selectTarget(List<Long> candidates, Observation cluster) {
+        return candidates.stream()
                 .filter(member ->
                         cluster.getReports(member).stream().allMatch(report -> report.getCheckpointWaitMillis() == 0))
-                .toList();
-        selectTarget(containerId, candidates, cluster).ifPresent(target -> {
-            next.getContainersBuilder(containerId).setTarget(target).setPinned(false);
-            trialsByContainer.put(containerId, trial);
-        });
-    }
-
-    /** Prefers the members that clients are known to reach. */
-    private Optional<Long> selectTarget(int containerId, List<Long> candidates, Observation cluster) {
-        long lastActiveOwner = arrivals.apply(containerId).getLastActiveOwner();
-        return candidates.stream()
-                .min(Comparator.comparing((Long member) -> member != lastActiveOwner)
-                        .thenComparing(
-                                member -> !cluster.getHealth(member).heartbeat().getReceivesAppends())
-                        .thenComparingLong(member -> cluster.getHealth(member).getLoadBytesPerSecond()));
+                .min(Comparator.comparingLong(member -> cluster.getHealth(member).getLoadBytesPerSecond()));
     }
 }

@@ -24,6 +24,15 @@ final class Timer {
         return !isRunning(nowNanos);
     }
 
+    /** Returns true, and restarts the timer, if it is not running. */
+    boolean pollInterval(Duration interval, long nowNanos) {
+        boolean due = !isRunning(nowNanos);
+        if (due) {
+            extendDeadline(interval, nowNanos);
+        }
+        return due;
+    }
+
     /** Makes the timer run for at least {@code duration}. */
     void extendDeadline(Duration duration, long nowNanos) {
         if (!isRunning(nowNanos + duration.toNanos())) {

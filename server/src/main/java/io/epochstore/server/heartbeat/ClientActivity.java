@@ -14,19 +14,12 @@ public final class ClientActivity {
 
     private final AtomicLong currentTick = new AtomicLong(RETENTION_TICKS);
     private final Map<Long, Long> reportTicksByMember = new ConcurrentSkipListMap<>();
-    private final Map<Long, Long> adminReportTicksByMember = new ConcurrentSkipListMap<>();
     private volatile long appendTick;
-    private volatile long callTick;
     private volatile ByteString credentialBits = ByteString.EMPTY;
 
     /** Records an append request that no other node forwarded. */
     public void recordDirectAppend() {
         appendTick = currentTick.get();
-    }
-
-    /** Records the start of a segment call or a ping that no other node forwarded. */
-    public void recordDirectCall() {
-        callTick = currentTick.get();
     }
 
     /** Sets the summary of the tokens and grants that this node accepts. */
@@ -35,25 +28,19 @@ public final class ClientActivity {
     }
 
     /** Records a client's report that it cannot use {@code member}. */
-    public void recordReport(Member member, boolean fromClusterAdmin) {
+    public void recordReport(Member member) {
         reportTicksByMember.put(member.getIncarnation(), currentTick.get());
-        if (fromClusterAdmin) {
-            adminReportTicksByMember.put(member.getIncarnation(), currentTick.get());
-        }
     }
 
     public void onTick() {
         currentTick.incrementAndGet();
         reportTicksByMember.values().removeIf(tick -> !isRecent(tick));
-        adminReportTicksByMember.values().removeIf(tick -> !isRecent(tick));
     }
 
     public void fillHeartbeat(Heartbeat.Builder heartbeat) {
         heartbeat
                 .setReceivesAppends(isRecent(appendTick))
-                .setReceivesCalls(isRecent(callTick))
                 .setCredentialBits(credentialBits)
-                .addAllAdminReportedMembers(adminReportTicksByMember.keySet())
                 .addAllReportedMembers(reportTicksByMember.keySet());
     }
 

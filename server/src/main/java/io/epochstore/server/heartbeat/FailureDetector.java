@@ -1,5 +1,6 @@
 package io.epochstore.server.heartbeat;
 
+import io.epochstore.protocol.v1.peer.Heartbeat;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -18,7 +19,8 @@ import java.util.concurrent.Executor;
  * Derives the health of peers from their heartbeats. Confined to its executor.
  *
  * <p>A failed stream may be the observer's own fault, so a peer has failed only if a second source agrees: another monitor has
- * lost it too, or it does not answer through ZooKeeper. A peer that does answer there is alive.
+ * lost it too, or it does not answer through ZooKeeper. A peer that does answer there is alive, unless two monitors have lost it
+ * and it hears no peer itself. Congestion stalls some connections of a peer, whereas a partition or a hung event loop stalls all.
  *
  * <p>Silence is counted in ticks of this process and not in elapsed time, so an observer that resumes from a pause
  * suspects nobody.
@@ -55,15 +57,22 @@ public final class FailureDetector {
             return PeerHealth.Missing.UNKNOWN;
         }
         PeerHealth health = stream.getHealth();
-        if (!health.isFailed() || stream.isReplaced() || isLostByAnotherMonitor(incarnation)) {
+        if (!health.isFailed() || stream.isReplaced()) {
             return health;
         }
         Optional<RelayMonitor> relayed = Optional.ofNullable(relays.get(incarnation));
-        return relayed.filter(RelayMonitor::isSilent).isPresent()
-                ? health
-                : relayed.flatMap(RelayMonitor::getAnswer)
-                        .<PeerHealth>map(PeerHealth.Alive::new)
-                        .orElse(PeerHealth.Missing.UNKNOWN);
+        Optional<Heartbeat> answer = relayed.flatMap(RelayMonitor::getAnswer);
+        boolean congested =
+                health.isSilent() && answer.filter(Heartbeat::getHearsPeer).isPresent();
+        if (relayed.filter(RelayMonitor::isSilent).isPresent() || (!congested && isLostByAnotherMonitor(incarnation))) {
+            return health;
+        }
+        return answer.<PeerHealth>map(PeerHealth.Alive::new).orElse(PeerHealth.Missing.UNKNOWN);
+    }
+
+    /** Returns whether any stream has recently delivered a heartbeat. */
+    public boolean hearsPeer() {
+        return streams.values().stream().anyMatch(StreamMonitor::hasRecentHeartbeat);
     }
 
     /** Returns the peers whose stream is refused or overdue, in ascending order. */

@@ -19,6 +19,7 @@ final class StreamMonitor {
     /** A process that is exiting may reset one more connection before its port refuses them. */
     private static final int IMMEDIATE_RECONNECT_COUNT = 2;
 
+    private static final int LOST_TICKS = SILENCE_TICKS / 2 + 1;
     private static final int RECONNECT_INTERVAL_TICKS = 5;
 
     /** The streams of a silent peer. Each connection attempt thus has this many silence timeouts to succeed. */
@@ -64,7 +65,7 @@ final class StreamMonitor {
 
     /** Returns whether a connection was refused, or over half of the silence timeout has elapsed. */
     boolean isLost() {
-        return refused || 2 * silentTicks > SILENCE_TICKS;
+        return refused || silentTicks >= LOST_TICKS;
     }
 
     boolean hasRecentHeartbeat() {
@@ -83,9 +84,9 @@ final class StreamMonitor {
 
     void onTick() {
         silentTicks++;
-        // After a partition, a new connection recovers sooner than TCP retransmission does. Under congestion the
-        // existing one does, so it stays open.
-        boolean timedOut = silentTicks > 0 && silentTicks % SILENCE_TICKS == 0;
+        // A new connection recovers sooner than TCP retransmission does, so one is tried before the silence timeout ends.
+        // Under congestion the existing one recovers first, so it stays open.
+        boolean timedOut = silentTicks > 0 && silentTicks % SILENCE_TICKS == LOST_TICKS;
         if (timedOut || (streams.isEmpty() && (getHealth().isAlive() || silentTicks % RECONNECT_INTERVAL_TICKS == 0))) {
             openStream();
         }
@@ -159,7 +160,7 @@ final class StreamMonitor {
                 .clearSequence()
                 .clearMaxAppendLatencyMillis()
                 .clearReceivesAppends()
-                .clearReceivesCalls();
+                .clearProbes();
         for (HostedContainer.Builder container : states.getContainersBuilderList()) {
             container
                     .clearLoadBytesPerSecond()

@@ -7,6 +7,5 @@ import io.epochstore.core.api.NameScope;
  *
  * @param scope the segment names that it may access
  * @param forwarded whether another node has forwarded it
- * @param clusterAdmin whether its caller may operate the cluster
  */
-public record CallAccess(String principal, NameScope scope, boolean forwarded, boolean clusterAdmin) {}
+public record CallAccess(String principal, NameScope scope, boolean forwarded) {}

@@ -1,5 +1,7 @@
 package io.epochstore.server.listener;
 
+import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
+import io.epochstore.server.health.HealthProbes;
 import com.google.common.collect.ImmutableMap;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AdminServiceGrpc;
@@ -21,6 +23,7 @@ public record RequestLimit(String methodName, int maxBytes) {
             SegmentServiceGrpc.getOpenWriterMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
             SegmentServiceGrpc.getSubscribeMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
             AdminServiceGrpc.getImportMetadataMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
+            PeerServiceGrpc.getEchoMethod().getFullMethodName(), 2 * HealthProbes.PAYLOAD_BYTES,
             HealthGrpc.getCheckMethod().getFullMethodName(), MAX_HEALTH_CHECK_BYTES);
 
     public static RequestLimit forMethod(MethodDescriptor<?, ?> method) {

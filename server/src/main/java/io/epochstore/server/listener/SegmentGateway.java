@@ -131,7 +131,7 @@ public final class SegmentGateway {
                     .asException();
         }
         return new CallAccess(
-                principal, scope, delegation.isPresent(), caller.hasClusterPermission(Permission.ADMINISTER));
+                principal, scope, delegation.isPresent());
     }
 
     /** Returns the names on which {@code caller} may call the method, or empty if it may not call it. */

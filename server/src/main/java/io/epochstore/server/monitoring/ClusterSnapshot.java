@@ -31,7 +31,7 @@ record ClusterSnapshot(
     }
 
     /** Blocks until each member has answered or timed out. */
-    static ClusterSnapshot collectSnapshot(MonitoredNode node, DepartedMembers departedMembers) {
+    static ClusterSnapshot collectSnapshot(MonitoredNode node) {
         HostContext context = node.context();
         ClusterView view = context.coordinator().getView();
         List<CompletableFuture<MemberReport>> responses = view.assignment().getMembersList().stream()
@@ -40,7 +40,7 @@ record ClusterSnapshot(
                         .handle((report, _) -> new MemberReport(entry, Optional.ofNullable(report))))
                 .toList();
         Stream<MemberReport> departed =
-                departedMembers.listEntries(view).stream().map(entry -> new MemberReport(entry, Optional.empty()));
+                node.departedMembers().listEntries(view).stream().map(entry -> new MemberReport(entry, Optional.empty()));
         return new ClusterSnapshot(
                 node.clusterId(),
                 context.self().getNodeId(),

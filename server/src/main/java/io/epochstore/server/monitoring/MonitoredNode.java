@@ -1,5 +1,6 @@
 package io.epochstore.server.monitoring;
 
+import io.epochstore.server.assignment.DepartedMembers;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.server.host.ContainerHost;
@@ -22,6 +23,7 @@ public record MonitoredNode(
         HostContext context,
         ContainerHost host,
         StoreMonitor store,
+        DepartedMembers departedMembers,
         Supplier<CompletableFuture<?>> responsiveness,
         BooleanSupplier readiness,
         Function<Member, CompletableFuture<NodeReport>> reportSource) {}

@@ -23,7 +23,6 @@ public final class MonitoringEndpoints {
 
     private final MonitoredNode node;
     private final PrometheusMeterRegistry registry;
-    private final DepartedMembers departedMembers = new DepartedMembers();
     /** Created by the first scrape, because the JVM's management beans are slow to load. */
     private final Supplier<StateMetrics> stateMetrics;
 
@@ -31,7 +30,6 @@ public final class MonitoringEndpoints {
         this.node = node;
         this.registry = registry;
         this.stateMetrics = Suppliers.memoize(() -> new StateMetrics(node, registry));
-        node.context().coordinator().addListener(departedMembers::observeView);
     }
 
     public void startServing(HttpListener listener) {
@@ -54,7 +52,7 @@ public final class MonitoringEndpoints {
                         () -> new Response(
                                 OK,
                                 "text/html; charset=utf-8",
-                                StatusPage.renderPage(ClusterSnapshot.collectSnapshot(node, departedMembers))));
+                                StatusPage.renderPage(ClusterSnapshot.collectSnapshot(node))));
     }
 
     private CompletableFuture<Response> scrapeMetrics() {

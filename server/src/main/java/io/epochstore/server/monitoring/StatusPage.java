@@ -1,5 +1,6 @@
 package io.epochstore.server.monitoring;
 
+import io.epochstore.server.health.MemberHealth;
 import static io.epochstore.server.monitoring.HtmlTable.renderElement;
 
 import io.epochstore.protocol.v1.ContainerReport;
@@ -166,7 +167,14 @@ final class StatusPage {
         if (node.report().isEmpty()) {
             return Optional.of("no response");
         }
-        return node.entry().getDraining() ? Optional.of("draining") : Optional.empty();
+        if (node.entry().getDraining()) {
+            return Optional.of("draining");
+        }
+        MemberHealth health = MemberHealth.readFrom(node.entry());
+        if (health.isExcluded()) {
+            return Optional.of("excluded: " + health.describeExclusion());
+        }
+        return Optional.of("weight " + health.weightPercent() + "%").filter(_ -> !health.equals(MemberHealth.HEALTHY));
     }
 
     private static String renderContainers(

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /**
  * Plans the handoffs that bring members' loads into a band around the mean.
  *
- * <p>Every transfer strictly lowers the sum of squared member loads, so under constant load the placement cannot
+ * <p>Every transfer strictly lowers the higher load of its two members, so under constant load the placement cannot
  * cycle. Inside the band nothing moves, which absorbs measurement noise.
  */
 final class LoadBalancer {
@@ -38,17 +38,14 @@ final class LoadBalancer {
             List<ContainerPlacement> returned,
             double netLoad) {
         double getResultingMaxLoad() {
-            return Math.max(source.getLoad() - netLoad, destination.getLoad() + netLoad);
+            return Math.max(source.getLoadWith(-netLoad), destination.getLoadWith(netLoad));
         }
     }
 
     /** Creates a balancer of {@code members}, of which at least one is not congested. */
     LoadBalancer(Collection<MemberLoad> members) {
         this.members = new ArrayList<>(members);
-        this.meanLoad = members.stream()
-                .mapToDouble(MemberLoad::getMeasuredLoad)
-                .average()
-                .orElseThrow();
+        this.meanLoad = computeMeanLoad(this.members);
     }
 
     /** Returns the containers to move, with their targets. Terminates because a container moves at most once. */
@@ -64,8 +61,15 @@ final class LoadBalancer {
 
     private Optional<Transfer> findTransfer() {
         members.sort(MemberLoad.BY_LOAD);
-        int leastLoadedIndex = Iterables.indexOf(members, member -> !member.isCongested());
-        MemberLoad leastLoaded = members.get(leastLoadedIndex);
+        // An empty member of a low weight may be unable to take any container, and must not block the others.
+        double meanContainerLoad = meanLoad
+                * members.stream().mapToDouble(MemberLoad::getWeight).sum()
+                / Math.max(1, members.stream().mapToInt(MemberLoad::getContainerCount).sum());
+        MemberLoad leastLoaded = members.stream()
+                .filter(member -> !member.isCongested())
+                .min(Comparator.comparingDouble(member -> member.getLoadWith(meanContainerLoad)))
+                .orElseThrow();
+        int leastLoadedIndex = members.indexOf(leastLoaded);
         if (leastLoaded.getHandoffCapacity() == 0) {
             return Optional.empty();
         }
@@ -88,15 +92,19 @@ final class LoadBalancer {
     }
 
     private boolean hasHotContainer(MemberLoad member) {
-        return member.getMaxContainerLoad() > meanLoad;
+        return member.hasFullWeight() && member.getMaxContainerLoad() > meanLoad;
     }
 
     private double computeMeanLoadWithoutHotMembers() {
+        return computeMeanLoad(
+                members.stream().filter(member -> !hasHotContainer(member)).toList());
+    }
+
+    private static double computeMeanLoad(List<MemberLoad> members) {
+        double totalWeight = members.stream().mapToDouble(MemberLoad::getWeight).sum();
         return members.stream()
-                .filter(member -> !hasHotContainer(member))
-                .mapToDouble(MemberLoad::getMeasuredLoad)
-                .average()
-                .orElse(0);
+                .mapToDouble(member -> member.getMeasuredLoad() * member.getWeight() / totalWeight)
+                .sum();
     }
 
     /** Frees a member for its hot container by moving the others, whose stall affects fewer appends. */
@@ -123,7 +131,7 @@ final class LoadBalancer {
     }
 
     private Transfer createExchange(MemberLoad source, MemberLoad destination, ContainerPlacement container) {
-        double idealNetLoad = (source.getLoad() - destination.getLoad()) / 2;
+        double idealNetLoad = (source.getLoad() - destination.getLoad()) / (1 / source.getWeight() + 1 / destination.getWeight());
         double netLoad = container.load();
         var returned = new ArrayList<ContainerPlacement>();
         for (ContainerPlacement candidate : destination.getMovableContainers()) {
@@ -147,8 +155,8 @@ final class LoadBalancer {
 
     private boolean hasSufficientGain(Transfer transfer) {
         MemberLoad source = transfer.source();
-        return transfer.netLoad() >= MIN_TRANSFER_RATIO * source.getLoad() / source.getContainerCount()
-                && transfer.destination().getLoad() + transfer.netLoad()
+        return transfer.netLoad() >= MIN_TRANSFER_RATIO * source.getLoad() * source.getWeight() / source.getContainerCount()
+                && transfer.destination().getLoadWith(transfer.netLoad())
                         <= source.getLoad() - MIN_GAIN_RATIO * meanLoad;
     }
 

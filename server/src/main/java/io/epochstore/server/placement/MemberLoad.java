@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
-/** The containers that one member will own once all handoffs complete. Not thread-safe. */
+/**
+ * The containers that one member will own once all handoffs complete. A member's load is that of its containers divided by its
+ * weight, so balanced members have equal loads. Not thread-safe.
+ */
 final class MemberLoad {
     static final Comparator<MemberLoad> BY_LOAD =
             Comparator.comparingDouble(MemberLoad::getLoad).thenComparingLong(MemberLoad::getMember);
@@ -15,34 +18,40 @@ final class MemberLoad {
             .thenComparingInt(ContainerPlacement::containerId);
 
     private final long member;
-    private final boolean congested;
-    private final Uptime uptime;
+    private final MemberPlacement placement;
     private final NavigableSet<ContainerPlacement> containers = new TreeSet<>(BY_DESCENDING_CONTAINER_LOAD);
     private double load;
     private double penalty;
     private int incomingHandoffCount;
     private int outgoingHandoffCount;
 
-    MemberLoad(long member, boolean congested, Uptime uptime) {
+    MemberLoad(long member, MemberPlacement placement) {
         this.member = member;
-        this.congested = congested;
-        this.uptime = uptime;
+        this.placement = placement;
     }
 
     boolean isCongested() {
-        return congested;
+        return placement.availability() == Availability.CONGESTED;
     }
 
     Uptime getUptime() {
-        return uptime;
+        return placement.uptime();
     }
 
     boolean isWarm() {
-        return uptime.compareTo(Uptime.COLD) < 0;
+        return getUptime().compareTo(Uptime.COLD) < 0;
     }
 
     boolean isStarting() {
-        return uptime == Uptime.STARTING;
+        return getUptime() == Uptime.STARTING;
+    }
+
+    double getWeight() {
+        return placement.weight();
+    }
+
+    boolean hasFullWeight() {
+        return getWeight() >= 1;
     }
 
     long getMember() {
@@ -51,11 +60,16 @@ final class MemberLoad {
 
     /** Returns the load by which members are compared, which includes the penalty of a new process. */
     double getLoad() {
-        return load + penalty;
+        return getLoadWith(0);
+    }
+
+    /** Returns what {@link #getLoad} would be with containers of {@code addedLoad}, which may be negative. */
+    double getLoadWith(double addedLoad) {
+        return (load + addedLoad) / getWeight() + penalty;
     }
 
     double getMeasuredLoad() {
-        return load;
+        return load / getWeight();
     }
 
     void addPenalty(double penaltyLoad) {

@@ -27,21 +27,24 @@ public final class Placement {
     private static final double STARTUP_PENALTY_RATIO = 0.5;
 
     private final List<ContainerPlacement> containers = new ArrayList<>();
-    private final Map<Long, Availability> liveMembers;
+    private final Map<Long, MemberPlacement> liveMembers;
     private final Map<Long, MemberLoad> destinations = new TreeMap<>();
+
+    /** The load that a destination of weight 1 has once all are balanced. Infinite if there is no destination. */
     private final double meanLoad;
 
-    private Placement(
-            List<ContainerPlacement> current, Map<Long, Availability> liveMembers, LongFunction<Uptime> uptimes) {
+    private Placement(List<ContainerPlacement> current, Map<Long, MemberPlacement> liveMembers) {
         this.liveMembers = liveMembers;
-        boolean onlyDegraded = liveMembers.values().stream().noneMatch(Availability::isDestination);
-        liveMembers.forEach((member, availability) -> {
+        boolean onlyDegraded =
+                liveMembers.values().stream().noneMatch(member -> member.availability().isDestination());
+        liveMembers.forEach((member, placement) -> {
+            Availability availability = placement.availability();
             if (availability != Availability.DRAINING && (onlyDegraded || availability.isDestination())) {
-                destinations.put(
-                        member, new MemberLoad(member, availability == Availability.CONGESTED, uptimes.apply(member)));
+                destinations.put(member, new MemberLoad(member, placement));
             }
         });
-        this.meanLoad = current.stream().mapToDouble(ContainerPlacement::load).sum() / Math.max(1, destinations.size());
+        this.meanLoad = current.stream().mapToDouble(ContainerPlacement::load).sum()
+                / destinations.values().stream().mapToDouble(MemberLoad::getWeight).sum();
         for (ContainerPlacement container : current) {
             int index = containers.size();
             checkArgument(
@@ -67,13 +70,13 @@ public final class Placement {
      * @param liveMembers every member that is not failed
      */
     public static List<ContainerPlacement> planPlacement(
-            List<ContainerPlacement> current, Map<Long, Availability> liveMembers, LongFunction<Uptime> uptimes) {
-        var placement = new Placement(current, liveMembers, uptimes);
+            List<ContainerPlacement> current, Map<Long, MemberPlacement> liveMembers) {
+        var placement = new Placement(current, liveMembers);
         if (!placement.destinations.isEmpty()) {
             boolean assigned = placement.assignUnownedContainers();
             placement.drainMembers();
             // A container that this round assigned is not open yet, so it cannot be handed off.
-            if (!assigned && liveMembers.containsValue(Availability.ACCEPTING)) {
+            if (!assigned) {
                 placement.balanceLoad();
             }
         }
@@ -109,7 +112,7 @@ public final class Placement {
     }
 
     private void drainMembers() {
-        destinations.keySet().removeIf(member -> liveMembers.get(member) == Availability.STALLED);
+        destinations.keySet().removeIf(member -> hasAvailability(member, Availability.STALLED));
         if (destinations.isEmpty()) {
             return;
         }
@@ -131,25 +134,30 @@ public final class Placement {
      */
     private MemberLoad selectDestination(ContainerPlacement container) {
         Comparator<MemberLoad> byLoad = Comparator.comparingDouble(
-                member -> member.getLoad() + (member.isCongested() ? CONGESTION_PENALTY_RATIO * meanLoad : 0));
+                member -> member.getLoadWith(container.load()) + (member.isCongested() ? CONGESTION_PENALTY_RATIO * meanLoad : 0));
         if (container.load() <= meanLoad) {
             return Collections.min(destinations.values(), byLoad);
         }
         return destinations.values().stream()
-                .filter(member -> !member.isCongested() && member.getMaxContainerLoad() <= meanLoad)
+                .filter(member -> !member.isCongested() && member.hasFullWeight() && member.getMaxContainerLoad() <= meanLoad)
                 .min(Comparator.comparing(MemberLoad::getUptime).thenComparing(byLoad))
                 .orElseGet(() -> Collections.min(destinations.values(), byLoad));
     }
 
     private boolean awaitsDrain(ContainerPlacement container) {
-        return !container.isMoving() && liveMembers.get(container.owner()) == Availability.DRAINING;
+        return !container.isMoving() && hasAvailability(container.owner(), Availability.DRAINING);
+    }
+
+    private boolean hasAvailability(long member, Availability expected) {
+        MemberPlacement placement = liveMembers.get(member);
+        return placement != null && placement.availability() == expected;
     }
 
     private void balanceLoad() {
         List<MemberLoad> started = destinations.values().stream()
                 .filter(member -> !member.isStarting())
                 .toList();
-        if (started.stream().allMatch(MemberLoad::isCongested)) {
+        if (started.stream().noneMatch(member -> hasAvailability(member.getMember(), Availability.ACCEPTING))) {
             return;
         }
         for (ContainerPlacement moved : new LoadBalancer(started).planHandoffs()) {

@@ -1,5 +1,6 @@
 package io.epochstore.server.rpc;
 
+import io.epochstore.server.assignment.DepartedMembers;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.core.api.Container;
@@ -59,6 +60,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     private final RetentionPauseReplicator retentionPause;
     private final RetentionBarrier retentionBarrier;
     private final IdentityGuard identity;
+    private final DepartedMembers departedMembers = new DepartedMembers();
 
     public AdminService(
             String clusterId,
@@ -80,6 +82,11 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         this.retentionBarrier = retentionBarrier;
         this.identity = identity;
         this.operations = new ClusterOperations(context.coordinator());
+        context.coordinator().addListener(departedMembers::observeView);
+    }
+
+    public DepartedMembers getDepartedMembers() {
+        return departedMembers;
     }
 
     @Override
@@ -101,12 +108,8 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         view.findMember(view.assignment().getController())
                 .map(Member::getNodeId)
                 .ifPresent(status::setControllerNodeId);
-        for (MemberEntry entry : view.getLiveMembers()) {
-            status.addNodesBuilder()
-                    .setNodeId(entry.getMember().getNodeId())
-                    .setAddress(entry.getMember().getClientAddress())
-                    .setDraining(entry.getDraining());
-        }
+        status.addAllNodes(NodeDescriptions.describeLiveNodes(view))
+                .addAllFailedNodes(NodeDescriptions.describeFailedNodes(view, departedMembers));
         completeCall(responses, status.build());
     }
 

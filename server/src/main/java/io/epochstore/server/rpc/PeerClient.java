@@ -1,5 +1,8 @@
 package io.epochstore.server.rpc;
 
+import com.google.protobuf.ByteString;
+import io.epochstore.protocol.v1.peer.EchoPayload;
+import io.epochstore.server.health.PeerTransfer;
 import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
 import io.epochstore.protocol.v1.NodeReport;
@@ -38,7 +41,7 @@ import java.util.function.Consumer;
  * Calls other nodes. Thread-safe. Each call has its own connection, so that its outcome describes the peer now and not
  * a channel in reconnect backoff.
  */
-public final class PeerClient implements HeartbeatTransport, HandoffTransport, JoinTransport {
+public final class PeerClient implements HeartbeatTransport, HandoffTransport, JoinTransport, PeerTransfer {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
     /** The verifier of a joining node or of an object waits for the store. */
@@ -77,6 +80,12 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport, J
     @Override
     public CompletableFuture<VerifyJoinResponse> requestVerification(Member verifier, VerifyJoinRequest request) {
         return callPeer(verifier, VERIFICATION_TIMEOUT, (stub, observer) -> stub.verifyJoin(request, observer));
+    }
+
+    @Override
+    public CompletableFuture<EchoPayload> echoPayload(Member peer, ByteString payload, Duration timeout) {
+        EchoPayload request = EchoPayload.newBuilder().setContent(payload).build();
+        return callPeer(peer, timeout, (stub, observer) -> stub.echo(request, observer));
     }
 
     public CompletableFuture<NodeReport> requestReport(Member peer) {

@@ -1,5 +1,6 @@
 package io.epochstore.server.rpc;
 
+import io.epochstore.protocol.v1.peer.EchoPayload;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
@@ -83,6 +84,11 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
         if (latestHeartbeat != null) {
             stream.sendResponse(latestHeartbeat);
         }
+    }
+
+    @Override
+    public void echo(EchoPayload request, StreamObserver<EchoPayload> responses) {
+        completeCall(responses, request);
     }
 
     @Override

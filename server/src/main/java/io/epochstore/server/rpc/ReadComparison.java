@@ -1,5 +1,6 @@
 package io.epochstore.server.rpc;
 
+import java.util.concurrent.Future;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
@@ -32,6 +33,9 @@ public final class ReadComparison {
 
     /** In each round, both nodes read a whole object. */
     private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(20);
+
+    /** A read that is still pending counts as failed in a round, so that each round need not wait for the store's timeout. */
+    private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
 
     private final HostContext context;
     private final ContainerHost host;
@@ -82,11 +86,16 @@ public final class ReadComparison {
 
     private void compareReads(String key, Member peer) {
         Scheduler scheduler = context.scheduler();
+        CompletableFuture<Boolean> ownRead = context.factory().isObjectIntact(key);
         try {
             // The object may be restored after the first read, and so only the last one shows a difference.
-            boolean misread = !readsIntact(key);
+            boolean misread = !awaitIntact(key, ownRead);
             for (int round = 0; misread && round < ROUND_COUNT; round++) {
-                misread = scheduler.await(peers.verifyObject(peer, key)) && !readsIntact(key);
+                misread = scheduler.await(peers.verifyObject(peer, key));
+                if (misread) {
+                    ownRead = ownRead.isDone() ? context.factory().isObjectIntact(key) : ownRead;
+                    misread = !awaitIntact(key, ownRead);
+                }
             }
             misreadKey = misread ? Optional.of(key) : Optional.empty();
             if (misread) {
@@ -95,13 +104,20 @@ public final class ReadComparison {
         } catch (ObjectStoreException | StatusRuntimeException failure) {
             LOG.debug("The comparison of object {} will be repeated", key, failure);
         }
+        scheduler.awaitCompletion(ownRead);
+        if (ownRead.state() == Future.State.SUCCESS && ownRead.resultNow()) {
+            misreadKey = Optional.empty();
+        }
         scheduler.sleep(COMPARISON_INTERVAL);
     }
 
-    /** Throws if the failure gives no verdict on {@code key}, because its bucket is throttling or unreachable. */
-    private boolean readsIntact(String key) {
+    /** Throws if a failure of {@code read} gives no verdict on {@code key}, because its bucket is throttling or unreachable. */
+    private boolean awaitIntact(String key, CompletableFuture<Boolean> read) {
         try {
-            return context.scheduler().await(context.factory().isObjectIntact(key));
+            if (!context.scheduler().awaitCompletion(read, ROUND_TIMEOUT)) {
+                throw new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, "the read of " + key + " is pending");
+            }
+            return context.scheduler().await(read);
         } catch (ObjectStoreException failure) {
             if (failure.getKind() == ObjectStoreException.Kind.THROTTLED || store.isBucketDown(key)) {
                 throw failure;
@@ -119,10 +135,7 @@ public final class ReadComparison {
     }
 
     private Optional<Member> drawPeer() {
-        return drawElement(context.coordinator().getView().getLiveMembers().stream()
-                .map(MemberEntry::getMember)
-                .filter(member -> !member.equals(context.self()))
-                .toList());
+        return drawElement(context.coordinator().getView().listLivePeers(context.self()));
     }
 
     private <T> Optional<T> drawElement(List<T> elements) {

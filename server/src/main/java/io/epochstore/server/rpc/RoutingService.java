@@ -57,8 +57,7 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
             ReportUnusableNodeRequest request, StreamObserver<ReportUnusableNodeResponse> responses) {
         for (MemberEntry entry : coordinator.getView().assignment().getMembersList()) {
             if (entry.getMember().getNodeId().equals(request.getNodeId())) {
-                clientActivity.recordReport(
-                        entry.getMember(), AccessInterceptor.getCallAccess().clusterAdmin());
+                clientActivity.recordReport(entry.getMember());
             }
         }
         Calls.completeCall(responses, ReportUnusableNodeResponse.getDefaultInstance());

@@ -1,5 +1,8 @@
 package io.epochstore.server.controller;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import io.epochstore.protocol.v1.peer.ProbeResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.protocol.v1.peer.Assignment;
@@ -21,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class ControllerFixture {
     static final int CONTAINER_COUNT = 12;
     static final int STARTUP_SECONDS = 5;
+    private static final List<ProbeResult.Kind> PROBE_KINDS =
+            List.of(ProbeResult.Kind.SCHEDULING, ProbeResult.Kind.PEER, ProbeResult.Kind.CHUNK_STORE);
 
     Controller controller = new Controller(1);
     final Map<Long, Member> registrations = new HashMap<>();
@@ -28,9 +33,9 @@ abstract class ControllerFixture {
     final Map<Long, PeerHealth.Missing> failures = new HashMap<>();
     final Map<Integer, Long> loadsByContainer = new HashMap<>();
     final Map<Long, Consumer<Heartbeat.Builder>> heartbeatEdits = new HashMap<>();
+    final Table<Long, ProbeResult.Kind, Long> probeMillis = HashBasedTable.create();
     Assignment assignment = ClusterView.createEmpty(CONTAINER_COUNT).assignment();
     HostedContainer.State targetState = HostedContainer.State.SERVING;
-    long slowMember;
     long nowNanos;
 
     enum Stall {
@@ -47,9 +52,10 @@ abstract class ControllerFixture {
         runForSeconds(3);
     }
 
-    void startDamping(Stall stall) {
-        assertThat(causesFailover(stall, 2, 1)).isTrue();
-        assertThat(causesFailover(stall, 2, 1)).isTrue();
+    /** Slows the probes of all members that can explain a {@code stall}. */
+    void startSharedFault(Stall stall) {
+        ProbeResult.Kind kind = stall == Stall.SILENCE ? ProbeResult.Kind.PEER : ProbeResult.Kind.CHUNK_STORE;
+        registrations.keySet().forEach(member -> probeMillis.put(member, kind, 1_500L));
     }
 
     /** Suspects {@code member} for {@code seconds}, and then lets every member recover. */
@@ -112,7 +118,11 @@ abstract class ControllerFixture {
         }
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setStoreHealth(storeHealths.getOrDefault(member, StoreHealth.REACHABLE))
-                .setMaxAppendLatencyMillis(member == slowMember ? 5_000 : 200);
+                .setMaxAppendLatencyMillis(200);
+        for (ProbeResult.Kind kind : PROBE_KINDS) {
+            long millis = probeMillis.row(member).getOrDefault(kind, 20L);
+            heartbeat.addProbesBuilder().setKind(kind).setSustainedMillis(millis).setPeakMillis(millis);
+        }
         for (int containerId = 0; containerId < CONTAINER_COUNT; containerId++) {
             ContainerEntry entry = assignment.getContainers(containerId);
             boolean isTarget = entry.getTarget() == member;
@@ -122,7 +132,7 @@ abstract class ControllerFixture {
                         .setContainerId(containerId)
                         .setState(isTarget ? targetState : HostedContainer.State.SERVING)
                         .setLoadBytesPerSecond(
-                                loadsByContainer.getOrDefault(containerId, member == slowMember ? 1_000L : 2_000L))
+                                loadsByContainer.getOrDefault(containerId, 2_000L))
                         .getPositionBuilder()
                         .setEpoch(isTarget ? entry.getEpoch() + 1 : Math.max(1, entry.getEpoch()))
                         .setLogOffset(nowNanos);

@@ -1,5 +1,7 @@
 package io.epochstore.server.controller;
 
+import io.epochstore.protocol.v1.peer.ProbeResult;
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -86,23 +88,79 @@ class ControllerTest extends ControllerFixture {
 
     @Test
     void slowMemberIsRelievedAndLaterLoadedAgain() {
-        slowMember = 2;
-        runForSeconds(30);
+        runForSeconds(STARTUP_SECONDS);
+        probeMillis.put(2L, ProbeResult.Kind.SCHEDULING, 700L);
+        runForSeconds(1);
         assertThat(countContainers(2)).isZero();
 
-        slowMember = 0;
+        probeMillis.clear();
         assertNothingMoves();
-        runForSeconds(900);
+        runForSeconds(60);
         assertThat(countContainers(2)).isGreaterThanOrEqualTo(3);
     }
 
     @Test
-    void overloadedClusterUsesRelievedMemberAgain() {
-        slowMember = 2;
+    void slowMemberStaysExcludedUntilItsProbesRecoverAndThenReturnsGradually() {
+        runForSeconds(STARTUP_SECONDS);
+        probeMillis.put(2L, ProbeResult.Kind.CHUNK_STORE, 2_000L);
+        runForSeconds(1);
+        for (int period = 0; period < 40; period++) {
+            assertNothingMoves();
+        }
+        assertThat(countContainers(2)).isZero();
+
+        probeMillis.clear();
+        assertMemberTwoReturnsGradually();
+    }
+
+    @Test
+    void failedMemberReturnsGradually() {
+        failures.put(2L, PeerHealth.Missing.SILENT);
         runForSeconds(30);
 
-        slowMember = 0;
-        storeHealths.putAll(Map.of(1L, StoreHealth.SUSPECT, 3L, StoreHealth.SUSPECT));
+        failures.clear();
+        assertMemberTwoReturnsGradually();
+    }
+
+    private void assertMemberTwoReturnsGradually() {
+        runForSeconds(10);
+        assertThat(countContainers(2)).isBetween(1L, 2L);
+        runForSeconds(25);
+        assertThat(countContainers(2)).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void memberThatHasJustPausedReceivesNoFailover() {
+        heartbeatEdits.put(3L, heartbeat -> heartbeat.getProbesBuilder(0).setPeakMillis(700));
+        failures.put(2L, PeerHealth.Missing.REFUSED);
+        runStep();
+
+        assertThat(List.of(1L, 2L, 3L)).map(this::countContainers).containsExactly(8L, 0L, 4L);
+    }
+
+    @Test
+    void moderatelySlowMemberKeepsFewerContainers() {
+        probeMillis.put(2L, ProbeResult.Kind.PEER, 1_000L);
+        runForSeconds(30);
+
+        assertThat(countContainers(2)).isBetween(2L, 3L);
+        assertNothingMoves();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Stall.class)
+    void slowProbesOfAllMembersMoveNothing(Stall stall) {
+        startSharedFault(stall);
+        assertNothingMoves();
+    }
+
+    @Test
+    void overloadedClusterUsesRelievedMemberAgain() {
+        probeMillis.put(2L, ProbeResult.Kind.SCHEDULING, 700L);
+        runForSeconds(30);
+
+        probeMillis.put(1L, ProbeResult.Kind.SCHEDULING, 700L);
+        probeMillis.put(3L, ProbeResult.Kind.SCHEDULING, 700L);
         runForSeconds(60);
         assertThat(countContainers(2)).isGreaterThanOrEqualTo(3);
 
@@ -276,17 +334,7 @@ class ControllerTest extends ControllerFixture {
     }
 
     @Test
-    void evidenceIsRefreshedPeriodicallyAndDiscardedByRestore() {
-        heartbeatEdits.put(
-                1L,
-                heartbeat -> heartbeat
-                        .getContainersBuilder(0)
-                        .getPositionBuilder()
-                        .setAttemptId(ByteString.copyFrom(new byte[16])));
-        long startOffset = nowNanos;
-        runForSeconds(5);
-        assertThat(assignment.getContainers(0).getHint().getLogOffset()).isGreaterThan(startOffset);
-
+    void restoreDiscardsEarlierReports() {
         Assignment.Builder restored = assignment.toBuilder().setRestoreCount(1);
         restored.getContainersBuilderList()
                 .forEach(entry -> entry.clearEpoch().clearServing().clearHint());

@@ -1,5 +1,6 @@
 package io.epochstore.server.controller;
 
+import io.epochstore.protocol.v1.peer.Exclusion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.protocol.v1.peer.Assignment;
@@ -19,14 +20,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ElectionTest extends ControllerFixture {
     @Test
-    void dampingDelaysElectionAndOutlastsIt() {
-        startDamping(Stall.SILENCE);
+    void sharedFaultDelaysElectionAndLaterFailovers() {
+        startSharedFault(Stall.SILENCE);
         controller = new Controller(3);
         failures.put(1L, PeerHealth.Missing.SILENT);
         assertThat(mayClaimWithinSeconds(10)).isFalse();
 
         registrations.remove(1L);
         assertThat(mayClaimWithinSeconds(0)).isTrue();
+        registerMember(4, "node-4");
+        startSharedFault(Stall.SILENCE);
         runStep();
         assertThat(causesFailover(Stall.SILENCE, 2, 1)).isFalse();
     }
@@ -128,13 +131,9 @@ class ElectionTest extends ControllerFixture {
         assertThat(listConnectionsOfFirstTick(200)).hasSize(64);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void silencesThatStandbyObservedCauseDampingOnlyIfControllerFailedMemberOver(boolean failedOver) {
+    @Test
+    void silencesThatOnlyStandbyObservedDoNotDelayElection() {
         controller = new Controller(3);
-        Assignment.Builder next = assignment.toBuilder();
-        next.getMembersBuilder(1).setLive(!failedOver);
-        assignment = next.build();
         for (int silence = 0; silence < 2; silence++) {
             failures.put(2L, PeerHealth.Missing.SILENT);
             assertThat(mayClaimWithinSeconds(1)).isFalse();
@@ -143,9 +142,30 @@ class ElectionTest extends ControllerFixture {
         }
 
         failures.put(1L, PeerHealth.Missing.SILENT);
-        assertThat(mayClaimWithinSeconds(0)).isEqualTo(!failedOver);
-        runStep();
-        assertThat(assignment.getSilenceFailoverDamped()).isEqualTo(failedOver);
+        assertThat(mayClaimWithinSeconds(0)).isTrue();
+    }
+
+    @Test
+    void standbysAreInOtherZonesAndNotSlow() {
+        Assignment.Builder zoned = Assignment.newBuilder().setController(1);
+        for (String zone : List.of("a", "a", "a", "b", "b", "c", "c")) {
+            zoned.addMembersBuilder()
+                    .setLive(true)
+                    .getMemberBuilder()
+                    .setIncarnation(zoned.getMembersCount())
+                    .setZone(zone);
+        }
+        assignment = zoned.build();
+        assertThat(listMonitors()).containsExactly(1L, 4L, 6L);
+
+        zoned.getMembersBuilder(3).setExclusion(Exclusion.SLOW);
+        assignment = zoned.build();
+        assertThat(listMonitors()).containsExactly(1L, 5L, 6L);
+    }
+
+    private LongStream listMonitors() {
+        return LongStream.rangeClosed(1, assignment.getMembersCount())
+                .filter(member -> Election.isControllerOrStandby(createView(), member));
     }
 
     private List<Long> listConnectionsOfFirstTick(long self) {

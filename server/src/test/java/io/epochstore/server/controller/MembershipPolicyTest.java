@@ -79,18 +79,20 @@ class MembershipPolicyTest extends ControllerFixture {
     }
 
     @Test
-    void longOrSimultaneousPausesDoNotDampFailover() {
+    void longOrSimultaneousPausesDoNotDelayLaterFailover() {
         assertThat(IntStream.range(0, 10).filter(_ -> causesFailover(Stall.SILENCE, 2, 15)))
                 .hasSize(10);
         failures.put(3L, PeerHealth.Missing.SILENT);
         causesFailover(Stall.SILENCE, 2, 1);
 
-        assertThat(assignment.getSilenceFailoverDamped()).isFalse();
+        runForSeconds(5);
+
+        assertThat(causesFailover(Stall.SILENCE, 3, 1)).isTrue();
     }
 
     @Test
-    void dampedFailoverStillFollowsRefusalExpiredSessionAndLongSilence() {
-        startDamping(Stall.SILENCE);
+    void failoverDuringSharedFaultStillFollowsRefusalExpiredSessionAndLongSilence() {
+        startSharedFault(Stall.SILENCE);
         assertThat(causesFailover(Stall.SILENCE, 3, 14)).isFalse();
         assertThat(causesFailover(Stall.SILENCE, 3, 16)).isTrue();
 
@@ -133,7 +135,7 @@ class MembershipPolicyTest extends ControllerFixture {
 
     @Test
     void storeCongestionDelaysOnlyStoreFailover() {
-        startDamping(Stall.STORE);
+        startSharedFault(Stall.STORE);
 
         assertThat(causesFailover(Stall.SILENCE, 3, 1)).isTrue();
         assertThat(causesFailover(Stall.STORE, 3, 14)).isFalse();

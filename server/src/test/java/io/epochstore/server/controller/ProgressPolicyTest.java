@@ -1,9 +1,9 @@
 package io.epochstore.server.controller;
 
+import io.epochstore.protocol.v1.peer.ProbeResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Exclusion;
@@ -106,6 +106,9 @@ class ProgressPolicyTest extends ControllerFixture {
 
     @Test
     void containerThatStallsOnTwoMembersReachesAThird() {
+        registerMember(4, "node-4");
+        registerMember(5, "node-5");
+        runForSeconds(60);
         Set<Long> faultyMembers = new HashSet<>();
         stalls = (member, containerId) -> {
             if (containerId == 0 && faultyMembers.size() < 2) {
@@ -113,12 +116,13 @@ class ProgressPolicyTest extends ControllerFixture {
             }
             return containerId == 0 && faultyMembers.contains(member);
         };
-        runForSeconds(300);
+        runForSeconds(13);
+        assertThat(faultyMembers).hasSize(2).contains(assignment.getContainers(0).getOwner());
 
-        assertThat(faultyMembers).hasSize(2);
-        KnownBug.expectFailure(
-                "bug-trial-ends-on-second-faulty-node",
-                () -> assertThat(assignment.getContainers(0).getOwner()).isNotIn(faultyMembers));
+        faultyMembers.forEach(member -> probeMillis.put(member, ProbeResult.Kind.CHUNK_STORE, 10_000L));
+        runForSeconds(1);
+
+        assertThat(assignment.getContainers(0).getOwner()).isNotIn(faultyMembers);
     }
 
     @Test
@@ -165,8 +169,8 @@ class ProgressPolicyTest extends ControllerFixture {
     }
 
     @Test
-    void dampingDelaysFailoverOfStalledContainers() {
-        startDamping(Stall.STORE);
+    void sharedStoreFaultDelaysFailoverOfStalledContainers() {
+        startSharedFault(Stall.STORE);
         runForSeconds(15);
         stalls = (member, _) -> member == 3;
         runForSeconds(20);
@@ -189,22 +193,15 @@ class ProgressPolicyTest extends ControllerFixture {
         assertThat(getExclusions()).isEmpty();
     }
 
-    @Test
-    void adminReportDoesNotExcludeMemberThatReceivesCalls() {
-        receivesAppends = (_, _) -> false;
-        heartbeatEdits.put(2L, heartbeat -> heartbeat.setReceivesCalls(true));
-        heartbeatEdits.put(3L, heartbeat -> addAdminReports(heartbeat, 2L));
-        assertNothingMoves();
-    }
-
     @ParameterizedTest
-    @ValueSource(strings = {"admin", "lost peer", "missing credential"})
+    @ValueSource(strings = {"lost peer", "missing credential"})
     void reportedMemberLosesItsContainersOnlyIfNoClientReachesIt(String secondSource) {
         heartbeatEdits.put(3L, heartbeat -> {
-            switch (secondSource) {
-                case "admin" -> addAdminReports(heartbeat, 2L);
-                case "lost peer" -> heartbeat.addReportedMembers(2).addLostPeers(2);
-                default -> heartbeat.addReportedMembers(2).setCredentialBits(ByteString.copyFrom(new byte[] {1}));
+            heartbeat.addReportedMembers(2);
+            if (secondSource.equals("lost peer")) {
+                heartbeat.addLostPeers(2);
+            } else {
+                heartbeat.setCredentialBits(ByteString.copyFrom(new byte[] {1}));
             }
         });
         assertNothingMoves();
@@ -218,13 +215,13 @@ class ProgressPolicyTest extends ControllerFixture {
     @Test
     void clientThatReportsMostMembersMovesNothing() {
         receivesAppends = (_, _) -> false;
-        heartbeatEdits.put(3L, heartbeat -> addAdminReports(heartbeat, 1L, 2L));
+        heartbeatEdits.put(3L, heartbeat -> addConfirmedReports(heartbeat, 1L, 2L));
         assertNothingMoves();
     }
 
     @Test
     void reportsOfOtherMembersDoNotPreventFailoverOfStalledContainers() {
-        heartbeatEdits.put(3L, heartbeat -> addAdminReports(heartbeat, 1L, 3L));
+        heartbeatEdits.put(3L, heartbeat -> addConfirmedReports(heartbeat, 1L, 3L));
         stalls = (member, _) -> member == 2;
         runForSeconds(7);
 
@@ -234,69 +231,18 @@ class ProgressPolicyTest extends ControllerFixture {
     }
 
     @Test
-    void memberWhoseAppendsStopLosesItsContainersWithoutReport() {
-        receivesAppends = (member, _) -> member != 2;
-        runForSeconds(5);
-
-        assertThat(countContainers(2)).isZero();
-        assertThat(getExclusions()).containsExactly(Exclusion.UNUSABLE);
-    }
-
-    @Test
     void endOfAllAppendsMovesNothing() {
         receivesAppends = (_, _) -> false;
         assertNothingMoves();
     }
 
     @Test
-    void endOfAppendsToOneMemberMovesOneContainerAndExcludesNobody() {
+    void endOfAppendsToOneMemberMovesNothing() {
         Assignment initial = assignment;
         receivesAppends = (_, containerId) -> initial.getContainers(containerId).getOwner() != 2;
         runForSeconds(30);
 
-        assertThat(countMoves()).isOne();
-        assertThat(getExclusions()).isEmpty();
-    }
-
-    @Test
-    void containerThatMovedForStoppedAppendsMovesAgainIfItStalls() {
-        Assignment initial = assignment;
-        receivesAppends = (_, containerId) -> initial.getContainers(containerId).getOwner() != 2;
-        stalls = (member, containerId) ->
-                member != initial.getContainers(containerId).getOwner();
-        runForSeconds(20);
-
-        assertThat(countMoves()).isGreaterThan(1);
-    }
-
-    @Test
-    void moveThatStopsAppendsIsUndoneAndItsTargetKeepsOtherClients() {
-        int movedId = moveContainerFromOneToTwo();
-        receivesAppends = (member, containerId) -> member != 2 || containerId != movedId;
-        runForSeconds(2);
-        assertThat(assignment.getContainers(movedId).getOwner()).isEqualTo(2);
-        runForSeconds(3);
-        assertThat(assignment.getContainers(movedId).getOwner()).isOne();
-
-        failures.put(3L, PeerHealth.Missing.REFUSED);
-        runForSeconds(30);
-        assertThat(countContainers(2)).isEqualTo(4);
-    }
-
-    @Test
-    void pauseOfAppendsAfterMoveDoesNotExcludeTargetThatReceivesCalls() {
-        heartbeatEdits.put(2L, heartbeat -> heartbeat.setReceivesCalls(countContainers(2) > 4));
-        receivesAppends = (_, _) -> false;
-        runForSeconds(10);
-        receivesAppends = (member, _) -> member == 1;
-        runForSeconds(20);
-        int movedId = moveContainerFromOneToTwo();
-        receivesAppends = (_, _) -> false;
-        runForSeconds(4);
-        receivesAppends = (member, _) -> member == 1;
-        runForSeconds(1);
-
-        assertThat(assignment.getContainers(movedId).getOwner()).isOne();
+        assertThat(countMoves()).isZero();
         assertThat(getExclusions()).isEmpty();
     }
 
@@ -379,8 +325,8 @@ class ProgressPolicyTest extends ControllerFixture {
         return health.isAlive() ? new PeerHealth.Alive(heartbeat.build()) : health;
     }
 
-    private static void addAdminReports(Heartbeat.Builder heartbeat, Long... members) {
-        heartbeat.addAllReportedMembers(List.of(members)).addAllAdminReportedMembers(List.of(members));
+    private static void addConfirmedReports(Heartbeat.Builder heartbeat, Long... members) {
+        heartbeat.addAllReportedMembers(List.of(members)).addAllLostPeers(List.of(members));
     }
 
     private int moveContainerFromOneToTwo() {

@@ -43,6 +43,7 @@ class FailureDetectorTest {
 
     private boolean zooKeeperReachable = true;
     private boolean peersAnswerRelay;
+    private boolean peersHearPeer;
     private long relayedSequence = 5;
 
     private record OpenStream(Consumer<Heartbeat> onHeartbeat, Consumer<Status> onClosed) {
@@ -239,6 +240,19 @@ class FailureDetectorTest {
         assertThat(detector.suspectsSelf()).isEqualTo(!expectedFailed);
     }
 
+    @Test
+    void peerThatAnswersRelayAndHearsAnotherOutlastsTwoSilentStreams() {
+        monitorPeers(2);
+        peersAnswerRelay = true;
+        peersHearPeer = true;
+
+        for (int tick = 0; tick < 3 * FailureDetector.SILENCE_TICKS; tick++) {
+            reportPeerLost();
+            detector.onTick();
+            assertThat(detector.getHealth(PEER).isAlive()).isTrue();
+        }
+    }
+
     private void assertNoPeerFails(int peerCount) {
         for (int tick = 0; tick < 300; tick++) {
             assertThat(LongStream.range(PEER, PEER + peerCount))
@@ -259,7 +273,7 @@ class FailureDetectorTest {
         relayedSequence += peersAnswerRelay ? 1 : 0;
         return zooKeeperReachable
                 ? CompletableFuture.completedFuture(
-                        Heartbeat.newBuilder().setSequence(relayedSequence).build())
+                        Heartbeat.newBuilder().setSequence(relayedSequence).setHearsPeer(peersHearPeer).build())
                 : CompletableFuture.failedFuture(new IOException("ZooKeeper is unreachable"));
     }
 

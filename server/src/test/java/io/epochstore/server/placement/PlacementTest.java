@@ -75,7 +75,7 @@ class PlacementTest {
         cluster.members.remove(7L);
 
         for (ContainerPlacement after :
-                Placement.planPlacement(cluster.containers, cluster.members, _ -> Uptime.WARM)) {
+                cluster.planPlacement(cluster.containers)) {
             ContainerPlacement before = cluster.containers.get(after.containerId());
             assertThat(cluster.members).containsKey(after.owner());
             assertThat(after.equals(before)).isEqualTo(before.owner() != 7);
@@ -151,7 +151,7 @@ class PlacementTest {
 
         List<ContainerPlacement> planned = cluster.containers;
         for (int round = 0; round < 2; round++) {
-            planned = Placement.planPlacement(planned, cluster.members, _ -> Uptime.WARM);
+            planned = cluster.planPlacement(planned);
             assertThat(planned).filteredOn(ContainerPlacement::isMoving).hasSize(Placement.MAX_OUTGOING_HANDOFFS);
         }
         cluster.converge();
@@ -162,9 +162,57 @@ class PlacementTest {
     void targetSucceedsOwnerThatFailsDuringHandoff() {
         List<ContainerPlacement> moving = List.of(new ContainerPlacement(0, 1, 3, 1, true));
 
-        assertThat(Placement.planPlacement(
-                        moving, Map.of(2L, Availability.ACCEPTING, 3L, Availability.ACCEPTING), _ -> Uptime.WARM))
+        var accepting = new MemberPlacement(Availability.ACCEPTING, Uptime.WARM, 1);
+
+        assertThat(Placement.planPlacement(moving, Map.of(2L, accepting, 3L, accepting)))
                 .containsExactly(new ContainerPlacement(0, 3, NO_MEMBER, 1, true));
+    }
+
+    @Test
+    void failoverAndBalancingFollowWeights() {
+        var cluster = new ModelCluster(4, 70);
+        cluster.weights.put(1L, 0.5);
+        assertThat(cluster.converge()).isZero();
+        assertThat(cluster.getMemberLoads().values()).containsExactly(10.0, 20.0, 20.0, 20.0);
+
+        cluster.weights.putAll(Map.of(1L, 1.0, 2L, 0.5));
+        cluster.converge();
+        assertThat(cluster.getMemberLoads().get(2L)).isLessThanOrEqualTo(1.25 * 10);
+        assertThat(cluster.getMemberLoads().get(1L)).isGreaterThanOrEqualTo(0.65 * 20);
+    }
+
+    @Test
+    void hotContainerLeavesMemberOfReducedWeight() {
+        var cluster = new ModelCluster(4, 16);
+        cluster.setLoads(containerId -> containerId == 0 ? 100 : 1);
+        cluster.converge();
+        long owner = cluster.containers.getFirst().owner();
+
+        cluster.weights.put(owner, 0.5);
+        cluster.converge();
+
+        assertThat(cluster.containers.getFirst().owner()).isNotEqualTo(owner);
+    }
+
+    @Test
+    void emptyMemberOfLowWeightDoesNotBlockBalancing() {
+        var cluster = new ModelCluster(1, 4);
+        cluster.converge();
+        cluster.members.putAll(Map.of(2L, Availability.ACCEPTING, 3L, Availability.ACCEPTING));
+        cluster.weights.put(2L, 0.2);
+
+        cluster.converge();
+
+        assertThat(cluster.getMemberLoads().values()).containsExactly(2.0, 0.0, 2.0);
+    }
+
+    @Property(tries = 30, seed = "6")
+    void placementConvergesWithAnyWeights(@ForAll long seed) {
+        var random = new Random(seed);
+        ModelCluster cluster = createFleet(random);
+        cluster.members.keySet().forEach(member -> cluster.weights.put(member, random.nextInt(3, 11) / 10.0));
+
+        assertThat(cluster.converge()).isBetween(1, 256);
     }
 
     private static ModelCluster createFleet(Random random) {
@@ -181,6 +229,7 @@ class PlacementTest {
 
         private final Map<Long, Availability> members = new HashMap<>();
         private final Map<Long, Uptime> uptimes = new HashMap<>();
+        private final Map<Long, Double> weights = new HashMap<>();
         private List<ContainerPlacement> containers;
 
         ModelCluster(int memberCount, int containerCount) {
@@ -205,12 +254,22 @@ class PlacementTest {
                     .toList();
         }
 
+        List<ContainerPlacement> planPlacement(List<ContainerPlacement> current) {
+            return Placement.planPlacement(
+                    current,
+                    Maps.transformEntries(
+                            members,
+                            (member, availability) -> new MemberPlacement(
+                                    availability,
+                                    uptimes.getOrDefault(member, Uptime.WARM),
+                                    weights.getOrDefault(member, 1.0))));
+        }
+
         /** Plans until nothing changes, and returns the number of handoffs. */
         int converge() {
             int moveCount = 0;
             for (int round = 0; round < MAX_ROUNDS; round++) {
-                List<ContainerPlacement> next = Placement.planPlacement(
-                        containers, members, member -> uptimes.getOrDefault(member, Uptime.WARM));
+                List<ContainerPlacement> next = planPlacement(containers);
                 if (next.equals(containers)) {
                     return moveCount;
                 }

@@ -152,9 +152,7 @@ class FailoverScenarioTest {
             Duration latency = run.getScheduler().await(run.measureLatency(succeeded));
 
             assertThat(succeeded).isCompletedWithValue(true);
-            KnownBug.expectFailure(
-                    "bug-timed-out-reads-delay-exclusion",
-                    () -> assertThat(latency).isLessThan(MAX_CALL_LATENCY));
+            assertThat(latency).isLessThan(MAX_CALL_LATENCY);
         });
     }
 
@@ -289,19 +287,22 @@ class FailoverScenarioTest {
         });
     }
 
-    @Test
-    void ownerWithSlowInboundLinkDelaysNoAppendBeyondTheBound() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void ownerWithSlowInboundLinkDelaysNoAppendBeyondTheBound(long seed) {
         ClusterSimulation.runScript(
-                0,
+                seed,
                 3,
                 run -> run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
                     SegmentWriter writer =
                             scheduler.await(client.openWriter(run.getWorkload().getFirstSegmentId()));
                     scheduler.await(writer.append(new byte[100]));
+                    List<String> sources = new ArrayList<>(run.getCluster().getNodeHosts());
+                    sources.add("operator");
                     Cancellable fault = run.getCluster()
                             .getNetwork()
                             .addFault(new LinkFault(
-                                    LinkFault.Kind.SLOW, List.of("operator"), List.of(run.getFirstSegmentOwner())));
+                                    LinkFault.Kind.SLOW, sources, List.of(run.getFirstSegmentOwner())));
                     List<CompletableFuture<Duration>> latencies = new ArrayList<>();
                     for (int count = 0; count < 600; count++) {
                         CompletableFuture<?> append = writer.append(new byte[100]);
@@ -312,15 +313,14 @@ class FailoverScenarioTest {
                     Duration maxLatency = Collections.max(
                             latencies.stream().map(scheduler::await).toList());
 
-                    KnownBug.expectFailure(
-                            "bug-slow-inbound-link",
-                            () -> assertThat(maxLatency).isLessThan(MAX_CALL_LATENCY));
+                    assertThat(maxLatency).isLessThan(MAX_CALL_LATENCY);
                 })));
     }
 
-    @Test
-    void congestionOfAllPeerLinksFailsNoNodeOver() {
-        History history = ClusterSimulation.runScript(0, 5, run -> {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void congestionOfAllPeerLinksFailsNoNodeOver(long seed) {
+        History history = ClusterSimulation.runScript(seed, 5, run -> {
             List<String> hosts = run.getCluster().getNodeHosts();
             for (int round = 0; round < 30; round++) {
                 hosts.forEach(host -> run.getCluster().getNetwork().stallConnections(host, hosts, 3000));
@@ -328,9 +328,7 @@ class FailoverScenarioTest {
             }
         });
 
-        KnownBug.expectFailure(
-                "bug-congestion-causes-failover",
-                () -> assertThat(history.getEvents(Failover.class)).isEmpty());
+        assertThat(history.getEvents(Failover.class)).isEmpty();
     }
 
     @Test

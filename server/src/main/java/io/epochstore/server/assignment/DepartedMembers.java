@@ -1,16 +1,15 @@
-package io.epochstore.server.monitoring;
+package io.epochstore.server.assignment;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.epochstore.protocol.v1.peer.MemberEntry;
-import io.epochstore.server.assignment.ClusterView;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Remembers the nodes that have left the assignment without a drain, as a killed one does when its session expires. Thread-safe. */
-final class DepartedMembers {
+public final class DepartedMembers {
     /** A node id may never return. */
     private static final Duration RETENTION = Duration.ofDays(1);
 
@@ -23,7 +22,7 @@ final class DepartedMembers {
 
     private List<MemberEntry> previousEntries = List.of();
 
-    synchronized void observeView(ClusterView view) {
+    public synchronized void observeView(ClusterView view) {
         Set<String> nodeIds = collectNodeIds(view);
         entriesByNodeId.invalidateAll(nodeIds);
         for (MemberEntry entry : previousEntries) {
@@ -37,7 +36,7 @@ final class DepartedMembers {
     }
 
     /** Returns an entry that is not live for each such node that {@code view} lacks. */
-    synchronized List<MemberEntry> listEntries(ClusterView view) {
+    public synchronized List<MemberEntry> listEntries(ClusterView view) {
         Set<String> nodeIds = collectNodeIds(view);
         return entriesByNodeId.asMap().values().stream()
                 .filter(entry -> !nodeIds.contains(entry.getMember().getNodeId()))

@@ -1,0 +1,105 @@
+package io.epochstore.server.health;
+
+import java.util.stream.Stream;
+import io.epochstore.protocol.v1.peer.ProbeResult;
+import io.epochstore.server.heartbeat.PeerHealth;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Compares the probe results of members with the cluster's medians. Immutable.
+ *
+ * <p>A member's sustained latency is compared with the median of the peak latencies. A fault that most members share raises
+ * that median first and lowers it last, so it makes no member an outlier.
+ */
+public final class ProbeComparison {
+    /** A lower latency is healthy whatever the median is. */
+    static final Duration TRANSFER_TOLERANCE = Duration.ofMillis(500);
+
+    private static final Duration SCHEDULING_TOLERANCE = Duration.ofMillis(200);
+    private static final int OUTLIER_FACTOR = 2;
+
+    /** Added to both terms of a load ratio, because low rates delay no transfer. */
+    private static final double BASE_LOAD_BYTES_PER_SECOND = 10e6;
+
+    /** In ascending order. */
+    private final Map<ProbeResult.Kind, long[]> peaksMillis = new EnumMap<>(ProbeResult.Kind.class);
+
+    private final double meanLoadBytesPerSecond;
+
+    public ProbeComparison(List<PeerHealth> members) {
+        for (ProbeResult.Kind kind : ProbeResult.Kind.values()) {
+            peaksMillis.put(
+                    kind,
+                    members.stream()
+                            .flatMap(member -> member.heartbeat().getProbesList().stream())
+                            .filter(result -> result.getKind() == kind)
+                            .mapToLong(ProbeResult::getPeakMillis)
+                            .sorted()
+                            .toArray());
+        }
+        this.meanLoadBytesPerSecond = members.stream()
+                .filter(PeerHealth::isAlive)
+                .mapToLong(PeerHealth::getLoadBytesPerSecond)
+                .average()
+                .orElse(0);
+    }
+
+    /** Returns the weight that the worst probe of {@code member} supports, or 0 if it has no heartbeat. */
+    public int computeScorePercent(PeerHealth member) {
+        // Transfers share the event loops and the network. While those are overloaded everywhere, any member may be the slowest.
+        boolean overloaded = Stream.of(ProbeResult.Kind.values()).anyMatch(this::isFaultShared);
+        double score = member.heartbeat().getProbesList().stream()
+                .filter(result -> !overloaded || result.getKind() == ProbeResult.Kind.SCHEDULING)
+                .mapToDouble(result -> computeLimitMillis(result.getKind(), member)
+                        / (double) Math.max(1, result.getSustainedMillis()))
+                .reduce(member.isAlive() ? 1 : 0, Math::min);
+        return (int) (score * MemberHealth.FULL_PERCENT / MemberHealth.STEP_PERCENT) * MemberHealth.STEP_PERCENT;
+    }
+
+    /** Returns whether {@code member} has just paused once, for so long that a second pause would exclude it. */
+    public boolean hasPausedOnce(PeerHealth member) {
+        double maxMillis = computeLimitMillis(ProbeResult.Kind.SCHEDULING, member)
+                * MemberHealth.FULL_PERCENT
+                / HealthPolicy.MIN_SCORE_PERCENT;
+        return member.heartbeat().getProbesList().stream()
+                .anyMatch(result -> result.getKind() == ProbeResult.Kind.SCHEDULING
+                        && (double) result.getPeakMillis() > maxMillis
+                        && (double) result.getSustainedMillis() <= maxMillis);
+    }
+
+    static boolean exceedsTolerance(ProbeResult result) {
+        return result.getSustainedMillis() > getToleranceMillis(result.getKind());
+    }
+
+    /** Returns whether the probes of {@code kind} are slow on most members, and on more than one. */
+    public boolean isFaultShared(ProbeResult.Kind kind) {
+        return getPeaksMillis(kind).length > 1 && getMedianMillis(kind) > OUTLIER_FACTOR * getToleranceMillis(kind);
+    }
+
+    /** A member above the mean load may transfer more slowly, since that load would delay any other member too. */
+    private double computeLimitMillis(ProbeResult.Kind kind, PeerHealth member) {
+        double loadRatio = kind == ProbeResult.Kind.SCHEDULING
+                ? 1
+                : ((double) member.getLoadBytesPerSecond() + BASE_LOAD_BYTES_PER_SECOND)
+                        / (meanLoadBytesPerSecond + BASE_LOAD_BYTES_PER_SECOND);
+        return Math.max(1, loadRatio)
+                * (double) Math.max(getToleranceMillis(kind), OUTLIER_FACTOR * getMedianMillis(kind));
+    }
+
+    /** Returns the lower median, so that one of two members can be an outlier. */
+    private long getMedianMillis(ProbeResult.Kind kind) {
+        long[] sorted = getPeaksMillis(kind);
+        return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+    }
+
+    private long[] getPeaksMillis(ProbeResult.Kind kind) {
+        return peaksMillis.getOrDefault(kind, new long[0]);
+    }
+
+    private static long getToleranceMillis(ProbeResult.Kind kind) {
+        return (kind == ProbeResult.Kind.SCHEDULING ? SCHEDULING_TOLERANCE : TRANSFER_TOLERANCE).toMillis();
+    }
+}

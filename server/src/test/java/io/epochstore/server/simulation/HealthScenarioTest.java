@@ -1,0 +1,191 @@
+package io.epochstore.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.client.SegmentWriter;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.runtime.Cancellable;
+import io.epochstore.server.health.MemberHealth;
+import io.epochstore.server.simulation.History.Failover;
+import io.epochstore.simulator.SimulatedProcess;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Slow nodes and shared faults on the simulated cluster, which only the probes detect. */
+class HealthScenarioTest {
+    private static final Duration SETTLING_PERIOD = Duration.ofSeconds(40);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatStopsInEverySecondLosesItsContainersUntilItRecovers(boolean isController) {
+        History history = ClusterSimulation.runScript(0, 3, run -> {
+            run.getScheduler().sleep(SETTLING_PERIOD);
+            AssignmentObserver assignments = run.getCluster().getAssignments();
+            String controller = assignments.getHost(assignments.getAssignment().getController());
+            String victim = run.getCluster().getNodeHosts().stream()
+                    .filter(host -> host.equals(controller) == isController && assignments.countContainers(host) > 0)
+                    .findFirst()
+                    .orElseThrow();
+
+            slowDownNodes(run, List.of(victim), 3);
+            assertThat(assignments.countContainers(victim)).isZero();
+            slowDownNodes(run, List.of(victim), 2);
+            assertThat(assignments.getHost(assignments.getAssignment().getController()))
+                    .isNotEqualTo(victim);
+            long writeCount = assignments.getAssignment().getWriteCount();
+            slowDownNodes(run, List.of(victim), 100);
+            assertThat(assignments.getAssignment().getWriteCount()).isLessThan(writeCount + 5);
+            assertThat(listReducedNodes(run)).containsExactly(victim);
+
+            assertThat(run.waitUntil(() -> listReducedNodes(run).isEmpty())).isTrue();
+        });
+
+        assertThat(history.getEvents(Failover.class)).hasSize(1);
+    }
+
+    @Test
+    void singlePauseReducesNoWeight() {
+        assertAssignmentIsUnchanged(run -> {
+            SimulatedProcess process = getProcess(run, run.getFirstSegmentOwner());
+            process.pause();
+            run.getScheduler().sleep(Duration.ofSeconds(1));
+            process.resume();
+        });
+    }
+
+    @Test
+    void slowdownOfAllNodesChangesNothing() {
+        assertAssignmentIsUnchanged(run -> slowDownNodes(run, run.getCluster().getNodeHosts(), 30));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {800, 1_500, 5_000})
+    void slowStoreChangesNothing(long delayMillis) {
+        assertAssignmentIsUnchanged(run -> {
+            injectLargeUploadFault(
+                    run,
+                    run.getCluster().getNodeHosts(),
+                    () -> new StoreFault.Defer(run.getScheduler().fork("delay", () -> {
+                        run.getScheduler().sleep(Duration.ofMillis(delayMillis));
+                        return new StoreFault.None();
+                    })));
+            run.getScheduler().sleep(Duration.ofSeconds(30));
+            run.getCluster().getStore().setFaultInjector(_ -> new StoreFault.None());
+        });
+    }
+
+    @Test
+    void slowLinksBetweenAllNodesReduceNoWeight() {
+        ClusterSimulation.runScript(0, 4, run -> {
+            List<String> hosts = run.getCluster().getNodeHosts();
+            Cancellable fault = run.getCluster().getNetwork().addFault(new LinkFault(LinkFault.Kind.SLOW, hosts, hosts));
+
+            assertThat(run.waitUntil(() -> !listReducedNodes(run).isEmpty())).isFalse();
+            fault.cancel();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TRANSIENT", "THROTTLED"})
+    void twoNodesWhoseLargeUploadsFailLoseTheirContainers(ObjectStoreException.Kind kind) {
+        ClusterSimulation.runScript(
+                0,
+                5,
+                run -> run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
+                    SegmentWriter writer =
+                            scheduler.await(client.openWriter(run.getWorkload().getFirstSegmentId()));
+                    List<String> victims = new ArrayList<>(List.of(run.getFirstSegmentOwner()));
+                    injectLargeUploadFault(run, victims, () -> new StoreFault.Fail(kind));
+                    CompletableFuture<Duration> latency = run.measureLatency(writer.append(new byte[100]));
+                    // The fault of the second node starts before it can commit.
+                    while (victims.contains(run.getFirstSegmentOwner())) {
+                        scheduler.sleep(Duration.ofMillis(1));
+                    }
+                    victims.add(run.getFirstSegmentOwner());
+
+                    assertThat(scheduler.await(latency)).isLessThan(Duration.ofSeconds(30));
+                    assertThat(run.getFirstSegmentOwner()).isNotIn(victims);
+                    assertThat(run.waitUntil(() -> listReducedNodes(run).containsAll(victims)))
+                            .isTrue();
+                    assertThat(listReducedNodes(run)).hasSameElementsAs(victims);
+                    run.getCluster().getStore().setFaultInjector(_ -> new StoreFault.None());
+                })));
+    }
+
+    @Test
+    void healthyNodeSendsThreeProbeRequestsInFiveSecondsAndLeavesNoObject() {
+        ClusterSimulation.runScript(0, 2, run -> {
+            String host = run.getFirstSegmentOwner();
+            List<StoreRequest.Operation> operations = new ArrayList<>();
+            run.getCluster().getStore().addObserver(request -> {
+                if (request.clientName().equals(host) && request.keys().stream().anyMatch(ProbeObjects::isProbeKey)) {
+                    operations.add(request.operation());
+                }
+            });
+            run.getScheduler().sleep(Duration.ofSeconds(100));
+
+            assertThat(operations).hasSizeBetween(3 * 18, 3 * 20);
+            assertThat(run.waitUntil(() -> run.getCluster().getStore().getBackingStore().getObjects().keySet().stream()
+                            .noneMatch(ProbeObjects::isProbeKey)))
+                    .isTrue();
+        });
+    }
+
+    private static void assertAssignmentIsUnchanged(Consumer<ClusterSimulation> fault) {
+        ClusterSimulation.runScript(0, 3, run -> {
+            run.getScheduler().sleep(SETTLING_PERIOD);
+            Assignment before = run.getCluster().getAssignments().getAssignment();
+
+            fault.accept(run);
+            run.getScheduler().sleep(Duration.ofSeconds(15));
+
+            assertThat(run.getCluster().getAssignments().getAssignment()).isEqualTo(before);
+        });
+    }
+
+    /** Stops the processes on {@code hosts} for 700 ms of each of {@code secondCount} seconds. */
+    private static void slowDownNodes(ClusterSimulation run, List<String> hosts, int secondCount) {
+        for (int second = 0; second < secondCount; second++) {
+            hosts.forEach(host -> getProcess(run, host).pause());
+            run.getScheduler().sleep(Duration.ofMillis(700));
+            hosts.forEach(host -> getProcess(run, host).resume());
+            run.getScheduler().sleep(Duration.ofMillis(300));
+        }
+    }
+
+    /** A simulated request has no size, so the kind of its object decides. Control records and one-byte probes are small. */
+    private static void injectLargeUploadFault(ClusterSimulation run, List<String> hosts, Supplier<StoreFault> fault) {
+        run.getCluster().getStore().setFaultInjector(request -> {
+            boolean affected = hosts.contains(request.clientName())
+                    && request.operation() == StoreRequest.Operation.CREATE
+                    && !request.key().equals(ProbeObjects.HEALTH_KEY)
+                    && request.key().matches("probe/.*|.*/(log|pack|segment)/.*");
+            return affected ? fault.get() : new StoreFault.None();
+        });
+    }
+
+    private static SimulatedProcess getProcess(ClusterSimulation run, String host) {
+        return run.getCluster().getNode(host).getEndpoint().process();
+    }
+
+    private static List<String> listReducedNodes(ClusterSimulation run) {
+        return run.getCluster().getAssignments().getAssignment().getMembersList().stream()
+                .filter(entry -> !MemberHealth.readFrom(entry).equals(MemberHealth.HEALTHY))
+                .map(MemberEntry::getMember)
+                .map(member -> member.getNodeId())
+                .toList();
+    }
+}
