@@ -1,4 +1,4 @@
-# Three nodes. docs/deployment.md lists the secret, the ZooKeeper ensemble and the bucket that they need.
+# Three nodes, one in each zone. They need kubernetes-zookeeper.yaml, and the secrets and the bucket in docs/deployment.md.
 apiVersion: v1
 kind: ServiceAccount
 metadata:
@@ -11,7 +11,6 @@ metadata:
 data:
   node.yaml: |
     store: s3://YOUR-BUCKET/prod?region=eu-west-1
-    zookeeper: zk1:2281,zk2:2281,zk3:2281
     bind: 0.0.0.0
     http-port: 7480
     tls-identity: /etc/epochstore/tls/node.pem
@@ -70,6 +69,13 @@ spec:
         runAsNonRoot: true
         fsGroup: 10001
       topologySpreadConstraints:
+        # A preference, so that the pods of a lost zone can be replaced in the others.
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels:
+              app: epochstore
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
@@ -83,12 +89,19 @@ spec:
             - node
             - --config=/etc/epochstore/config/node.yaml
             - --id=$(POD_NAME)
+            - --zone=$(POD_ZONE)
+            - --zookeeper=zookeeper-1.$(ZOOKEEPER_DOMAIN):2281,zookeeper-2.$(ZOOKEEPER_DOMAIN):2281,zookeeper-3.$(ZOOKEEPER_DOMAIN):2281
             - --advertise=$(POD_NAME).epochstore.$(POD_NAMESPACE).svc:7400
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: POD_NAMESPACE
               valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
+            # Kubernetes 1.35 copies this label from the machine to the pod. Without it, the node has no zone.
+            - name: POD_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+            - name: ZOOKEEPER_DOMAIN
+              value: zookeeper.$(POD_NAMESPACE).svc
           envFrom:
             - secretRef: {name: epochstore-aws, optional: true}
           ports:
