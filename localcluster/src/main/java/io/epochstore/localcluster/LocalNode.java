@@ -21,6 +21,7 @@ public final class LocalNode {
     private final List<ChildProcess> processes = new CopyOnWriteArrayList<>();
     private final int port;
     private volatile @Nullable String address;
+    private volatile String zone = "";
 
     LocalNode(
             String id,
@@ -37,6 +38,11 @@ public final class LocalNode {
 
     public String getId() {
         return id;
+    }
+
+    /** Sets the zone of later processes. In a partitionable cluster, their clients then connect through a proxy too. */
+    public void setZone(String name) {
+        zone = name;
     }
 
     /** Returns the {@code host:port} for clients, which is fixed by the first start. */
@@ -56,17 +62,21 @@ public final class LocalNode {
     /** Starts or restarts the node, and blocks until it accepts requests. */
     public synchronized void start() {
         checkState(!isAlive(), "%s is already running", id);
-        CompletableFuture<String> readyAddress = new CompletableFuture<>();
+        CompletableFuture<String> boundAddress = new CompletableFuture<>();
         List<String> arguments = new ArrayList<>(List.of("--id", id, "--port", Integer.toString(port)));
         arguments.addAll(
                 proxies == null
                         ? List.of("--zookeeper", zooKeeperAddress.get())
-                        : proxies.open(readyAddress, zooKeeperAddress.get()));
+                        : proxies.open(boundAddress, zooKeeperAddress.get(), !zone.isEmpty()));
+        if (!zone.isEmpty()) {
+            arguments.addAll(List.of("--zone", zone));
+        }
         ChildProcess process = launcher.apply(arguments);
         processes.add(process);
-        String boundAddress = process.awaitReady();
-        readyAddress.complete(boundAddress);
-        address = boundAddress;
+        address = process.awaitReady();
+        if (proxies != null) {
+            boundAddress.complete(proxies.getHost() + ":" + port);
+        }
     }
 
     /** Sends SIGKILL and waits for the exit. */
@@ -98,6 +108,18 @@ public final class LocalNode {
 
     public void reconnectToPeers() {
         requireProxies().reconnectNode();
+    }
+
+    /** Silently blocks traffic with ZooKeeper, the other nodes and clients. Requires a zone. The store stays reachable. */
+    public void isolateFromPeersAndClients() {
+        checkState(!zone.isEmpty(), "cannot isolate %s from clients: it has no zone", id);
+        isolateFromPeers();
+        requireProxies().isolateFromClients();
+    }
+
+    public void reconnectToPeersAndClients() {
+        reconnectToPeers();
+        requireProxies().reconnectToClients();
     }
 
     /** Returns the usage of all of this node's processes, including those that have exited. */

@@ -8,19 +8,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /**
- * The proxies that carry one node's ZooKeeper connection and its incoming peer connections. Thread-safe.
+ * The proxies that carry one node's ZooKeeper connection, its incoming peer connections and, optionally, those of its clients. Thread-safe.
  *
  * <p>Each node binds a loopback address of its own, also for outgoing peer connections. A proxy therefore knows both
  * endpoints of a connection, and isolation applies in both directions.
  */
 final class NodeProxies implements AutoCloseable {
     private static final int FIRST_NODE_ADDRESS = 0x7f00000a; // 127.0.0.10
+    private static final String CLIENT_HOST = "client";
     private static final String ZOOKEEPER_HOST = "zookeeper";
 
     private final Partition partition;
     private final String host;
     private final List<TcpProxy> proxies = new ArrayList<>();
     private final int peerPort = LoopbackPorts.findFreePort();
+    private final int clientPort = LoopbackPorts.findFreePort();
+    private final Partition clientPartition = new Partition();
 
     NodeProxies(Partition partition, int nodeIndex) {
         this.partition = partition;
@@ -31,8 +34,12 @@ final class NodeProxies implements AutoCloseable {
         return InetAddresses.fromInteger(FIRST_NODE_ADDRESS + nodeIndex).getHostAddress();
     }
 
+    String getHost() {
+        return host;
+    }
+
     /** Starts the proxies, and returns the command-line arguments that make the node use them. */
-    synchronized List<String> open(Future<String> nodeAddress, String zooKeeperAddress) {
+    synchronized List<String> open(Future<String> nodeAddress, String zooKeeperAddress, boolean proxiesClients) {
         close();
         TcpProxy peerProxy =
                 new TcpProxy(peerPort, nodeAddress, source -> partition.awaitConnected(source.getHostAddress(), host));
@@ -42,8 +49,21 @@ final class NodeProxies implements AutoCloseable {
                 CompletableFuture.completedFuture(zooKeeperAddress),
                 _ -> partition.awaitConnected(host, ZOOKEEPER_HOST));
         proxies.add(zooKeeperProxy);
-        return List.of(
-                "--bind", host, "--peer-advertise", peerProxy.getAddress(), "--zookeeper", zooKeeperProxy.getAddress());
+        List<String> arguments = new ArrayList<>(List.of(
+                "--bind", host, "--peer-advertise", peerProxy.getAddress(), "--zookeeper", zooKeeperProxy.getAddress()));
+        if (proxiesClients) {
+            proxies.add(new TcpProxy(clientPort, nodeAddress, _ -> clientPartition.awaitConnected(CLIENT_HOST, host)));
+            arguments.addAll(List.of("--advertise", proxies.getLast().getAddress()));
+        }
+        return arguments;
+    }
+
+    void isolateFromClients() {
+        clientPartition.isolateHost(host);
+    }
+
+    void reconnectToClients() {
+        clientPartition.reconnectHost(host);
     }
 
     void isolateNode() {

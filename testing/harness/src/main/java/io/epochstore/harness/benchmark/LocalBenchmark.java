@@ -146,7 +146,7 @@ public final class LocalBenchmark {
             throws IOException, InterruptedException, ExecutionException {
         listener.onPhase(Phase.START_CLUSTER);
         boolean partitionable =
-                !workload.findFaults(FaultType.ISOLATE_FROM_PEERS).isEmpty();
+                !workload.findFaults(FaultType.ISOLATE_FROM_PEERS).isEmpty() || !workload.findFaults(FaultType.ZONE_OUTAGE).isEmpty();
         ClusterSpec spec = new ClusterSpec(
                 directory, storeSpec, workload.nodes(), workload.containers(), 0, workload.nodeCores(), partitionable);
         try (LocalCluster cluster = LocalCluster.startWithoutNodes(spec.withCredentials(credentials));
@@ -154,6 +154,9 @@ public final class LocalBenchmark {
                 BenchmarkStore store = new BenchmarkStore(cluster.getStoreUri())) {
             Optional<History> history = preloadHistory(cluster, store, emulators);
             cluster.setNodeOptions(options.nodeOptions());
+            for (int index = 0; workload.zones() > 1 && index < workload.nodes(); index++) {
+                cluster.getNodes().get(index).setZone("zone-" + workload.getZone(index));
+            }
             cluster.startNodes();
             Measurement measurement = runLoad(cluster, store, emulators, history);
             JsonFiles.writeValue(directory.resolve("cluster-result.json"), measurement.cluster());

@@ -1,5 +1,6 @@
 package io.epochstore.harness.fault;
 
+import io.epochstore.protocol.v1.GetClusterStatusResponse;
 import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.workload.Fault;
 import java.time.Duration;
@@ -50,12 +51,15 @@ final class ContainerMoves {
         return targets.isReserved(nodeId) || log.findLastFaultMicros(nodeId) >= startMicros;
     }
 
-    /** Returns false, and requests no move, if the target awaits admission. */
+    /** Returns false, and requests no move, if the target is excluded as slow or awaits admission. */
     private boolean tryMoveContainer(Fault fault, TargetSelector.Move move)
             throws InterruptedException, ExecutionException {
         String nodeId = move.targetNodeId();
-        if (NodeAdmission.isPending(
-                context.admin().getTopology().get(),
+        GetClusterStatusResponse topology = context.admin().getTopology().get();
+        boolean slow = topology.getNodesList().stream()
+                .anyMatch(node -> node.getNodeId().equals(nodeId) && node.getExclusion().equals("slow"));
+        if (slow || NodeAdmission.isPending(
+                topology,
                 nodeId,
                 RunClock.readMicros() - log.findLastFaultMicros(nodeId),
                 RunClock.readMicros() - log.findLastClusterFaultMicros())) {

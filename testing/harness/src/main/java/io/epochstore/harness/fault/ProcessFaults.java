@@ -1,5 +1,9 @@
 package io.epochstore.harness.fault;
 
+import io.epochstore.harness.workload.Workload;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import io.epochstore.harness.trace.RunClock;
 import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;
 import io.epochstore.emulator.control.Operation;
@@ -45,8 +49,10 @@ final class ProcessFaults {
         switch (fault.type()) {
             case KILL -> startOnNodes(fault, node -> runFault(fault, node, node::kill, node::start));
             case PAUSE -> startOnNodes(fault, node -> runFault(fault, node, node::pause, node::resume));
+            case NODE_SLOWDOWN -> startOnNodes(fault, node -> slowDownNode(fault, node));
             case ISOLATE_FROM_PEERS ->
                 startOnNodes(fault, node -> runFault(fault, node, node::isolateFromPeers, node::reconnectToPeers));
+            case ZONE_OUTAGE -> isolateZones(fault);
             case ISOLATE_FROM_STORE -> startOnNodes(fault, node -> isolateFromStore(fault, node));
             case KILL_WITH_DELAYED_WRITES -> startOnNodes(fault, node -> killWithDelayedWrites(fault, node));
             case KILL_DURING_TAKEOVER -> killDuringTakeover(fault);
@@ -81,12 +87,60 @@ final class ProcessFaults {
         }
     }
 
+    /** Stops {@code node} for the first {@code fraction} of each second of {@code fault}. */
+    private void slowDownNode(Fault fault, LocalNode node) throws InterruptedException {
+        try (var _ = startFault(fault, node)) {
+            long startMicros = RunClock.readMicros();
+            for (int second = 0; second < fault.durationSeconds() && !context.isWindowOver(); second++) {
+                node.pause();
+                RunClock.sleepUntil(startMicros + RunClock.toMicros(second + fault.fraction()));
+                node.resume();
+                RunClock.sleepUntil(startMicros + RunClock.toMicros(second + 1));
+            }
+        }
+    }
+
     private void isolateFromStore(Fault fault, LocalNode node) throws InterruptedException {
-        FaultRule drop = FaultRule.of(new FaultAction.Drop()).withClients(List.of(node.getId()));
         try (var _ = startFault(fault, node);
-                var _ = context.emulators().installRules(List.of(drop))) {
+                var _ = dropStoreRequests(node)) {
             context.sleepForDuration(fault);
         }
+    }
+
+    /** Successive outages of a workload act on successive zones. A node that has another fault keeps that one. */
+    private void isolateZones(Fault fault) throws InterruptedException {
+        Workload workload = context.workload();
+        long firstZone = workload.seed() + workload.faults().indexOf(fault);
+        IntPredicate isAffected =
+                index -> Math.floorMod(workload.getZone(index) - firstZone, workload.zones()) < fault.countTargets();
+        for (int index = 0; index < cluster.getNodes().size(); index++) {
+            String nodeId = cluster.getNodes().get(index).getId();
+            if (isAffected.test(index) && targets.tryReserveNode(nodeId)) {
+                startOnReservedNode(fault, nodeId, node -> isolateFromAll(fault, node));
+            }
+        }
+        List<Integer> logBuckets = context.emulators().listBuckets(/* log= */ true);
+        List<Integer> affectedBuckets = IntStream.range(0, logBuckets.size())
+                .filter(isAffected)
+                .mapToObj(logBuckets::get)
+                .toList();
+        try (var _ = context.emulators().installRules(List.of(FaultRule.of(new FaultAction.Drop())), affectedBuckets)) {
+            context.sleepForDuration(fault);
+        }
+    }
+
+    private void isolateFromAll(Fault fault, LocalNode node) throws InterruptedException {
+        try (var _ = startFault(fault, node);
+                var _ = dropStoreRequests(node)) {
+            node.isolateFromPeersAndClients();
+            context.sleepForDuration(fault);
+            node.reconnectToPeersAndClients();
+        }
+    }
+
+    private Emulators.InstalledRules dropStoreRequests(LocalNode node) {
+        return context.emulators()
+                .installRules(List.of(FaultRule.of(new FaultAction.Drop()).withClients(List.of(node.getId()))));
     }
 
     private void killWithDelayedWrites(Fault fault, LocalNode node) throws InterruptedException {

@@ -19,6 +19,9 @@ record Disruption(int containerId, Category category, Interval interval, Optiona
     /** A takeover that a fault caused can complete shortly after the fault is undone. */
     private static final double ATTRIBUTION_SECONDS = 2;
 
+    /** With the margin that follows each disruption, the steady-state figures omit the first 15 s of a node's slowdown. */
+    private static final double NODE_SLOWDOWN_SECONDS = 5;
+
     /**
      * Returns the disruptions that {@code faults} and the controller's own moves caused. An unplanned takeover without
      * a fault is a false suspicion: it is no disruption, so its cost stays in the steady-state figures.
@@ -68,18 +71,18 @@ record Disruption(int containerId, Category category, Interval interval, Optiona
         long startMicros = fault.active().startMicros();
         Interval attributed = switch (category) {
             case CRASH -> new Interval(startMicros, Long.MAX_VALUE);
-            case PLANNED, SILENT -> fault.active().extendBy(ATTRIBUTION_SECONDS);
+            case PLANNED, SILENT, SLOWDOWN -> fault.active().extendBy(ATTRIBUTION_SECONDS);
             case COORDINATOR, STORE, BUCKET, CLIENT -> new Interval(startMicros, startMicros);
         };
         Optional<Takeover> takeover = takeovers.stream()
                 .filter(each -> each.containerId() == containerId && attributed.contains(each.servingMicros()))
                 .findFirst();
-        // Nodes must avoid a slow bucket, so only the margin that follows the start of the fault is left out.
-        long endMicros = takeover.map(Takeover::servingMicros)
-                .orElse(
-                        fault.type() == FaultType.BUCKET_SLOWDOWN
-                                ? startMicros
-                                : fault.active().endMicros());
+        // The cluster must avoid a slow bucket or node, so only the start of such a fault is left out.
+        long endMicros = switch (fault.type()) {
+            case BUCKET_SLOWDOWN -> startMicros;
+            case NODE_SLOWDOWN -> startMicros + RunClock.toMicros(NODE_SLOWDOWN_SECONDS);
+            default -> takeover.map(Takeover::servingMicros).orElse(fault.active().endMicros());
+        };
         return new Disruption(containerId, category, new Interval(startMicros, endMicros), takeover);
     }
 }

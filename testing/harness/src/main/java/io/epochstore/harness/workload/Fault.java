@@ -31,7 +31,7 @@ public record Fault(
         switch (type) {
             case STORE_THROTTLE, STORE_REQUEST_LIMIT -> checkPositive("count", count);
             case STORE_SLOWDOWN, BUCKET_SLOWDOWN -> checkPositive("multiplier", multiplier);
-            case STORE_ERRORS, STORE_LOST_RESPONSES, MASS_TRUNCATE, WRITER_RECONNECT ->
+            case STORE_ERRORS, STORE_LOST_RESPONSES, MASS_TRUNCATE, WRITER_RECONNECT, NODE_SLOWDOWN ->
                 checkPositive("fraction", fraction);
             default -> {}
         }

@@ -15,6 +15,8 @@ public enum FaultType {
     PAUSE(Category.SILENT),
     ISOLATE_FROM_STORE(Category.SILENT),
     ISOLATE_FROM_PEERS(Category.SILENT),
+    ZONE_OUTAGE(Category.SILENT),
+    NODE_SLOWDOWN(Category.SLOWDOWN),
     COORDINATOR_OUTAGE(Category.COORDINATOR),
     STORE_ERRORS(Category.STORE),
     STORE_SLOWDOWN(Category.STORE),
@@ -37,6 +39,8 @@ public enum FaultType {
         CRASH,
         /** Nodes stop responding, and their connections stay open. */
         SILENT,
+        /** Nodes respond late. */
+        SLOWDOWN,
         COORDINATOR,
         STORE,
         /** Some buckets are slow or down, and the others are not. */
@@ -75,7 +79,7 @@ public enum FaultType {
     boolean requiresEmulator() {
         return category == Category.STORE
                 || category == Category.BUCKET
-                || this == ISOLATE_FROM_STORE
+                || this == ISOLATE_FROM_STORE || this == ZONE_OUTAGE
                 || this == KILL_WITH_DELAYED_WRITES;
     }
 

@@ -15,6 +15,7 @@ public record Workload(
         String name,
         long seed,
         int nodes,
+        int zones,
         int containers,
         int segments,
         int writers,
@@ -71,6 +72,8 @@ public record Workload(
 
     public Workload {
         checkRange("nodes", nodes, 1, 1000);
+        checkRange("zones", zones, 0, nodes);
+        zones = Math.max(1, zones);
         checkRange("containers", containers, 1, MAX_CONTAINERS);
         checkRange("segments", segments, 1, MAX_HANDLES);
         checkRange("writers", writers, 1, MAX_HANDLES);
@@ -109,6 +112,10 @@ public record Workload(
         for (int index = 0; index < faults.size(); index++) {
             checkRange("faults[" + index + "].atSeconds", faults.get(index).atSeconds(), 0, durationSeconds);
             Fault fault = faults.get(index);
+            if (fault.type() == FaultType.ZONE_OUTAGE && fault.countTargets() >= zones) {
+                throw new WorkloadException("faults[%d].count must be below zones (%d), but is %d"
+                        .formatted(index, zones, fault.countTargets()));
+            }
             if (fault.type().getCategory() == FaultType.Category.BUCKET) {
                 checkRange(
                         "faults[" + index + "].count",
@@ -138,6 +145,11 @@ public record Workload(
                         .mapToDouble(size -> size.bytes() * size.weight())
                         .sum()
                 / appendSizes.stream().mapToDouble(AppendSize::weight).sum();
+    }
+
+    /** Returns the zone of the node or log bucket with {@code index}. */
+    public int getZone(int index) {
+        return index % zones;
     }
 
     public List<Fault> findFaults(FaultType type) {

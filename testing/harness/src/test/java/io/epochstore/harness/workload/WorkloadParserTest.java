@@ -71,6 +71,9 @@ class WorkloadParserTest {
             storeProfile     | gcs                                | storeProfile: unknown latency profile 'gcs'
             logBuckets       | 2                                  | logBuckets must be 0, 1 or 3
             faults           | [{"type": "log-bucket-outage"}]    | faults[0].count must be between 1 and 0
+            faults           | [{"type": "node-slowdown"}]        | faults[0]: fraction must be given
+            faults           | [{"type": "zone-outage"}]          | faults[0].count must be below zones (1)
+            zones            | 1000                               | zones must be between 0 and
             payloadFile      | smoke.json                         | smoke.json as a gzip file
             """)
     void errorNamesTheField(String field, String value, String expectedMessage) {
