@@ -65,7 +65,10 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--id", paramLabel = "ID", description = "The node's name, unique in the cluster.")
     private String nodeId;
 
-    @Option(names = "--zone", paramLabel = "NAME", description = "The node's failure domain, such as an availability zone.")
+    @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            description = "The node's failure domain, such as an availability zone.")
     private String zone = "";
 
     @Option(

@@ -50,7 +50,12 @@ final class NodeProxies implements AutoCloseable {
                 _ -> partition.awaitConnected(host, ZOOKEEPER_HOST));
         proxies.add(zooKeeperProxy);
         List<String> arguments = new ArrayList<>(List.of(
-                "--bind", host, "--peer-advertise", peerProxy.getAddress(), "--zookeeper", zooKeeperProxy.getAddress()));
+                "--bind",
+                host,
+                "--peer-advertise",
+                peerProxy.getAddress(),
+                "--zookeeper",
+                zooKeeperProxy.getAddress()));
         if (proxiesClients) {
             proxies.add(new TcpProxy(clientPort, nodeAddress, _ -> clientPartition.awaitConnected(CLIENT_HOST, host)));
             arguments.addAll(List.of("--advertise", proxies.getLast().getAddress()));

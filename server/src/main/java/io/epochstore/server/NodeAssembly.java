@@ -1,6 +1,5 @@
 package io.epochstore.server;
 
-import io.epochstore.server.health.HealthProbes;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
@@ -22,12 +21,12 @@ import io.epochstore.server.assignment.CoordinationException;
 import io.epochstore.server.assignment.Coordinator;
 import io.epochstore.server.assignment.RetentionPauseReplicator;
 import io.epochstore.server.controller.ClusterAgent;
+import io.epochstore.server.health.HealthProbes;
 import io.epochstore.server.heartbeat.ClientActivity;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.RoutingTable;
 import io.epochstore.server.identity.IdentityGuard;
-import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.metrics.NodeMetrics;
 import io.epochstore.server.metrics.WitnessMetrics;
@@ -46,11 +45,6 @@ import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.forward.CallForwarder;
 import io.epochstore.server.storehealth.StoreMonitor;
 import io.grpc.BindableService;
-import io.grpc.Metadata;
-import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerInterceptor;
-import io.grpc.ServerInterceptors;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
@@ -164,7 +158,8 @@ public final class NodeAssembly {
                 self,
                 coordinator,
                 peerClient,
-                new HeartbeatPublisher(storeMonitor, probes, readComparison, host, clientActivity, peerService, routingService),
+                new HeartbeatPublisher(
+                        storeMonitor, probes, readComparison, host, clientActivity, peerService, routingService),
                 platform.agentEnvironment());
         routingTable.addListener(routingService::publishUpdate);
         host.addStateListener(agent::requestHeartbeat);

@@ -1,6 +1,5 @@
 package io.epochstore.server;
 
-import java.util.regex.Pattern;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstore.protocol.ProtocolLimits.NODE_ID_PATTERN;
 import static java.util.Objects.requireNonNullElse;
@@ -14,6 +13,7 @@ import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.server.security.ZooKeeperSecurity;
 import java.net.InetSocketAddress;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +66,8 @@ public record NodeConfig(
                 requireNonNullElse(clientAddress, HostAndPort.fromParts(bindAddress.getHostString(), boundPort));
         return Member.newBuilder()
                 .setIncarnation(random.nextLong(1, Long.MAX_VALUE))
-                .setNodeId(nodeId).setZone(zone)
+                .setNodeId(nodeId)
+                .setZone(zone)
                 .setFormatVersion(Format.VERSION)
                 .setClientAddress(advertised.toString())
                 .setPeerAddress(requireNonNullElse(peerAddress, advertised).toString())

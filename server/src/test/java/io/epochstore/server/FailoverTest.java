@@ -1,10 +1,10 @@
 package io.epochstore.server;
 
-import io.epochstore.protocol.v1.NodeDescription;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.protocol.v1.NodeDescription;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.TakeoverReport;
 import java.io.IOException;

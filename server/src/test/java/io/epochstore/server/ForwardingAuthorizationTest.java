@@ -14,8 +14,6 @@ import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.DeleteSegmentRequest;
 import io.epochstore.protocol.v1.ListSegmentsRequest;
 import io.epochstore.protocol.v1.ListSegmentsResponse;
-import io.epochstore.protocol.v1.PingRequest;
-import io.epochstore.protocol.v1.PingResponse;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SealSegmentRequest;
@@ -23,7 +21,6 @@ import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.server.listener.AccessInterceptor;
-import io.epochstore.server.listener.CallAccess;
 import io.epochstore.server.listener.ListenerLimits;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.forward.CallForwarder;
@@ -47,7 +44,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -56,7 +52,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two TLS listeners with different grants. Only the relay knows the client's token. */
@@ -209,7 +204,7 @@ class ForwardingAuthorizationTest {
 
         assertThatThrownBy(() -> new NodeConfig(
                         "node",
- "",
+                        "",
                         "unused",
                         address,
                         address,

@@ -175,7 +175,7 @@ final class TestCluster implements AutoCloseable {
         var ephemeralAddress = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
         var config = new NodeConfig(
                 nodeId,
- "zone-of-" + nodeId,
+                "zone-of-" + nodeId,
                 ensemble.getConnectString(),
                 ephemeralAddress,
                 ephemeralAddress,

@@ -1,12 +1,10 @@
 package io.epochstore.cli.client;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultiset;
-import java.util.Collections;
-import java.util.stream.Collectors;
 import static io.epochstore.cli.output.TextTable.formatMegabytes;
 import static io.epochstore.cli.output.TextTable.formatTable;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import io.epochstore.client.ClusterStatus;
 import io.epochstore.protocol.v1.ContainerReport;
 import io.epochstore.protocol.v1.DamageReport;
@@ -17,9 +15,11 @@ import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.TakeoverReport;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Formats a cluster's status as text tables. */
@@ -49,8 +49,9 @@ final class ClusterStatusFormatter {
                         formatTable(
                                 "NODE ADDRESS ZONE STATE WEIGHT CONTAINERS MB/S MEMORY_MB",
                                 Stream.concat(
-topology.getNodesList().stream().map(node -> createNodeRow(status, node)),
-topology.getFailedNodesList().stream().map(node -> createStateRow(node, "failed")))),
+                                        topology.getNodesList().stream().map(node -> createNodeRow(status, node)),
+                                        topology.getFailedNodesList().stream()
+                                                .map(node -> createStateRow(node, "failed")))),
                         formatTable(
                                 "CONTAINER NODE EPOCH STATE MB/S LOG_CHUNKS PACKS GARBAGE_CHUNKS",
                                 topology.getRoutesList().stream().map(route -> createContainerRow(status, route))),
@@ -122,7 +123,8 @@ topology.getFailedNodesList().stream().map(node -> createStateRow(node, "failed"
         long bytesPerSecond = report.getContainersList().stream()
                 .mapToLong(ContainerReport::getAppendBytesPerSecond)
                 .sum();
-        List<Object> row = new ArrayList<>(createStateRow(node, describeState(node) + (isController ? ",controller" : "")));
+        List<Object> row =
+                new ArrayList<>(createStateRow(node, describeState(node) + (isController ? ",controller" : "")));
         Collections.addAll(
                 row,
                 report.getContainersCount(),

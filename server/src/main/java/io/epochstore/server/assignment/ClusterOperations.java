@@ -1,6 +1,5 @@
 package io.epochstore.server.assignment;
 
-import io.epochstore.protocol.v1.peer.Exclusion;
 import static io.epochstore.server.assignment.VersionMismatchException.checkVersion;
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
@@ -8,6 +7,7 @@ import com.google.common.collect.Comparators;
 import io.epochstore.protocol.v1.peer.AssignmentOrBuilder;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.EpochPosition;
+import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.protocol.v1.peer.StoreIdentity;

@@ -1,8 +1,5 @@
 package io.epochstore.server.controller;
 
-import java.util.Map;
-import io.epochstore.server.placement.MemberPlacement;
-import io.epochstore.server.health.HealthPolicy;
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
 import com.google.common.collect.Sets;
@@ -12,6 +9,7 @@ import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.health.HealthPolicy;
 import io.epochstore.server.heartbeat.PeerHealth;
 import io.epochstore.server.placement.ContainerPlacement;
 import io.epochstore.server.placement.Placement;
@@ -231,8 +229,7 @@ final class Controller {
             long owner = entry.getOwner();
             ContainerHistory history = containers.get(containerId);
             long load = BASE_LOAD_BYTES_PER_SECOND
-                    + history.estimateLoad(
-                            entry, members.mayHaveBacklog(owner), unserved.contains(owner), nowNanos);
+                    + history.estimateLoad(entry, members.mayHaveBacklog(owner), unserved.contains(owner), nowNanos);
             boolean movable =
                     balancing && entry.getServing() && !entry.getPinned() && !history.hasMovedRecently(nowNanos);
             placements.add(new ContainerPlacement(containerId, owner, entry.getTarget(), (double) load, movable));

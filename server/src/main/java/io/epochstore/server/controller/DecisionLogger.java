@@ -1,7 +1,5 @@
 package io.epochstore.server.controller;
 
-import io.epochstore.server.health.MemberHealth;
-import java.util.stream.Collectors;
 import com.google.common.collect.Maps;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Exclusion;
@@ -9,9 +7,11 @@ import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.health.MemberHealth;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

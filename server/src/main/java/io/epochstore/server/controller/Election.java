@@ -1,23 +1,23 @@
 package io.epochstore.server.controller;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import io.epochstore.protocol.v1.peer.Exclusion;
-import io.epochstore.server.controller.MemberStateMachine.Suspicion;
 import com.google.common.math.LongMath;
+import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.controller.MemberStateMachine.Suspicion;
 import io.epochstore.server.heartbeat.FailureDetector;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The rules by which a member replaces the controller. The claim is a compare-and-set of the assignment, so it has one
@@ -138,6 +138,8 @@ final class Election {
                 (zones.add(member.getZone()) ? firstOfZones : others).add(member);
             }
         }
-        return Stream.of(firstOfZones, others, slowMembers).flatMap(List::stream).mapToLong(Member::getIncarnation);
+        return Stream.of(firstOfZones, others, slowMembers)
+                .flatMap(List::stream)
+                .mapToLong(Member::getIncarnation);
     }
 }

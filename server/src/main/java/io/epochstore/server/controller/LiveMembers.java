@@ -1,10 +1,5 @@
 package io.epochstore.server.controller;
 
-import io.epochstore.server.health.HealthPolicy;
-import io.epochstore.server.health.MemberHealth;
-import io.epochstore.server.health.ProbeComparison;
-import io.epochstore.server.placement.MemberPlacement;
-import io.epochstore.server.controller.MemberStateMachine.Suspicion;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -13,8 +8,13 @@ import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.protocol.v1.peer.StoreHealth;
+import io.epochstore.server.controller.MemberStateMachine.Suspicion;
+import io.epochstore.server.health.HealthPolicy;
+import io.epochstore.server.health.MemberHealth;
+import io.epochstore.server.health.ProbeComparison;
 import io.epochstore.server.heartbeat.PeerHealth;
 import io.epochstore.server.placement.Availability;
+import io.epochstore.server.placement.MemberPlacement;
 import io.epochstore.server.placement.Uptime;
 import java.time.Duration;
 import java.util.BitSet;
@@ -94,8 +94,7 @@ final class LiveMembers {
 
     /** Returns whether the clients of {@code member} may have queued appends, which a new owner would receive at once. */
     boolean mayHaveBacklog(long member) {
-        return cluster.getHealth(member).isCongested()
-                || isSlow(member);
+        return cluster.getHealth(member).isCongested() || isSlow(member);
     }
 
     /** Returns the other members that can take the containers of {@code member}. */

@@ -1,22 +1,22 @@
 package io.epochstore.server.controller;
 
-import java.time.Duration;
-import java.util.stream.Stream;
-import io.epochstore.protocol.v1.peer.ProbeResult;
-import io.epochstore.server.health.HealthPolicy;
-import io.epochstore.server.health.MemberHealth;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.protocol.v1.peer.ProbeResult;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.controller.MemberStateMachine.Suspicion;
+import io.epochstore.server.health.HealthPolicy;
+import io.epochstore.server.health.MemberHealth;
 import io.epochstore.server.heartbeat.PeerHealth;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The rules for admitting, failing and removing members. Not thread-safe. */
 final class MembershipPolicy {
@@ -50,7 +50,9 @@ final class MembershipPolicy {
         long returnedCount = statesByNodeId.values().stream()
                 .filter(state -> state.wasFalselySuspected(suspicion, cluster.nowNanos()))
                 .count();
-        return returnedCount > HealthPolicy.getMaxUnavailableCount(cluster.view().assignment().getMembersCount())
+        return returnedCount
+                                > HealthPolicy.getMaxUnavailableCount(
+                                        cluster.view().assignment().getMembersCount())
                         || causes.anyMatch(cluster.compareProbes()::isFaultShared)
                 ? SHARED_FAULT_DELAY
                 : Duration.ZERO;
@@ -132,7 +134,8 @@ final class MembershipPolicy {
     private boolean isReturnGradual(Member member, Collection<MemberEntry> liveEntries, Observation cluster) {
         return getState(member).hasFailed()
                 && liveEntries.stream()
-                        .anyMatch(entry -> cluster.view().hasContainers(entry.getMember().getIncarnation()));
+                        .anyMatch(entry ->
+                                cluster.view().hasContainers(entry.getMember().getIncarnation()));
     }
 
     /** A drain is kept until its process returns, whose entry then has it, or until its node has restarted. */
@@ -192,7 +195,6 @@ final class MembershipPolicy {
     }
 
     private boolean isStoreFailureConfirmed(Member member, Observation cluster) {
-        return cluster.isStoreFailureLocal(member)
-                && isConfirmed(Suspicion.STORE_FAILURE, member, cluster);
+        return cluster.isStoreFailureLocal(member) && isConfirmed(Suspicion.STORE_FAILURE, member, cluster);
     }
 }

@@ -1,11 +1,11 @@
 package io.epochstore.server.controller;
 
-import io.epochstore.server.health.ProbeComparison;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntryOrBuilder;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.health.ProbeComparison;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +36,8 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
 
     /** Returns the comparison of the live members' probes. */
     ProbeComparison compareProbes() {
-        return new ProbeComparison(view.getLiveMembers().stream().map(this::getHealth).toList());
+        return new ProbeComparison(
+                view.getLiveMembers().stream().map(this::getHealth).toList());
     }
 
     /** Returns the containers that {@code member} reports, except for instances that predate an accepted restore. */

@@ -4,8 +4,6 @@ import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
-import io.epochstore.protocol.v1.peer.Exclusion;
-import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.heartbeat.PeerHealth;
@@ -15,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 
 /**
  * Moves the containers that stall on a member whose probes may succeed, as after a defect or a fault of some keys. Not thread-safe.
@@ -38,8 +35,7 @@ final class ProgressPolicy {
      * @param suspectMayWork whether the suspect keeps its other containers in any case, since the evidence is weak
      * @param idleTimeout ends a trial in which no append arrives
      */
-    private record Trial(
-            long suspect, boolean needsAppend, boolean suspectMayWork, Timer idleTimeout) {}
+    private record Trial(long suspect, boolean needsAppend, boolean suspectMayWork, Timer idleTimeout) {}
 
     /** Concludes and starts trials. A container that it leaves without an owner in {@code next} must be placed. */
     void updateTrials(Assignment.Builder next, LiveMembers members, Observation cluster) {
@@ -97,8 +93,7 @@ final class ProgressPolicy {
                             .findContainer(containerId)
                             .filter(own -> own.getState() == HostedContainer.State.SERVING)
                             .isEmpty()) {
-                trialsByContainer.putIfAbsent(
-                        containerId, new Trial(target, false, true, new Timer()));
+                trialsByContainer.putIfAbsent(containerId, new Trial(target, false, true, new Timer()));
             }
         }
     }
@@ -133,8 +128,7 @@ final class ProgressPolicy {
                 entry.clearTarget();
             }
             boolean serving = report.getState() == HostedContainer.State.SERVING;
-            trialsByContainer.put(
-                    report.getContainerId(), new Trial(member, serving, false, new Timer()));
+            trialsByContainer.put(report.getContainerId(), new Trial(member, serving, false, new Timer()));
         }
     }
 
@@ -162,6 +156,7 @@ final class ProgressPolicy {
         return candidates.stream()
                 .filter(member ->
                         cluster.getReports(member).stream().allMatch(report -> report.getCheckpointWaitMillis() == 0))
-                .min(Comparator.comparingLong(member -> cluster.getHealth(member).getLoadBytesPerSecond()));
+                .min(Comparator.comparingLong(
+                        member -> cluster.getHealth(member).getLoadBytesPerSecond()));
     }
 }

@@ -60,8 +60,8 @@ public final class HealthPolicy {
      */
     public static Map<Long, MemberHealth> planHealth(List<Input> members, int failedCount, boolean recoveryDue) {
         var policy = new HealthPolicy(members, failedCount, recoveryDue);
-        boolean hasDestination = members.stream()
-                .anyMatch(input -> !input.health().isExcluded() && input.status() != Status.DRAINING);
+        boolean hasDestination =
+                members.stream().anyMatch(input -> !input.health().isExcluded() && input.status() != Status.DRAINING);
         // A member that has recovered yields its exclusion to a faulty one, but two faulty members must not take turns.
         members.stream()
                 .sorted(Comparator.comparing((Input input) -> !isExclusionMandatory(input))

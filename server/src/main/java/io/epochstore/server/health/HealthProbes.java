@@ -1,7 +1,6 @@
 package io.epochstore.server.health;
 
 import com.google.common.collect.ImmutableMap;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.core.format.layout.BucketRecord.Role;
@@ -12,6 +11,7 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.TaskScope;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;

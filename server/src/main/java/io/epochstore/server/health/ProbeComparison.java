@@ -1,12 +1,12 @@
 package io.epochstore.server.health;
 
-import java.util.stream.Stream;
 import io.epochstore.protocol.v1.peer.ProbeResult;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Compares the probe results of members with the cluster's medians. Immutable.
@@ -49,7 +49,8 @@ public final class ProbeComparison {
 
     /** Returns the weight that the worst probe of {@code member} supports, or 0 if it has no heartbeat. */
     public int computeScorePercent(PeerHealth member) {
-        // Transfers share the event loops and the network. While those are overloaded everywhere, any member may be the slowest.
+        // Transfers share the event loops and the network. While those are overloaded everywhere, any member may be the
+        // slowest.
         boolean overloaded = Stream.of(ProbeResult.Kind.values()).anyMatch(this::isFaultShared);
         double score = member.heartbeat().getProbesList().stream()
                 .filter(result -> !overloaded || result.getKind() == ProbeResult.Kind.SCHEDULING)

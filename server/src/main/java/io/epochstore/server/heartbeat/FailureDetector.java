@@ -1,9 +1,9 @@
 package io.epochstore.server.heartbeat;
 
-import io.epochstore.protocol.v1.peer.Heartbeat;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.grpc.Status;
 import java.net.ConnectException;

@@ -84,7 +84,8 @@ final class StreamMonitor {
 
     void onTick() {
         silentTicks++;
-        // A new connection recovers sooner than TCP retransmission does, so one is tried before the silence timeout ends.
+        // A new connection recovers sooner than TCP retransmission does, so one is tried before the silence timeout
+        // ends.
         // Under congestion the existing one recovers first, so it stays open.
         boolean timedOut = silentTicks > 0 && silentTicks % SILENCE_TICKS == LOST_TICKS;
         if (timedOut || (streams.isEmpty() && (getHealth().isAlive() || silentTicks % RECONNECT_INTERVAL_TICKS == 0))) {

@@ -165,8 +165,9 @@ public final class ContainerHost implements AutoCloseable {
 
     /** Samples the load of each container, and returns the entries of a heartbeat. */
     public List<HostedContainer> sampleContainers() {
-        Stream<HostedContainer> hosted =
-                IntStream.range(0, supervisors.size()).mapToObj(this::sampleContainer).flatMap(Optional::stream);
+        Stream<HostedContainer> hosted = IntStream.range(0, supervisors.size())
+                .mapToObj(this::sampleContainer)
+                .flatMap(Optional::stream);
         return Stream.concat(hosted, discardedRoutes.listReports().stream()).toList();
     }
 

@@ -1,11 +1,11 @@
 package io.epochstore.server.listener;
 
-import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
-import io.epochstore.server.health.HealthProbes;
 import com.google.common.collect.ImmutableMap;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AdminServiceGrpc;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
+import io.epochstore.server.health.HealthProbes;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;

@@ -130,8 +130,7 @@ public final class SegmentGateway {
                     .withDescription(memory.describeRefusal())
                     .asException();
         }
-        return new CallAccess(
-                principal, scope, delegation.isPresent());
+        return new CallAccess(principal, scope, delegation.isPresent());
     }
 
     /** Returns the names on which {@code caller} may call the method, or empty if it may not call it. */

@@ -39,8 +39,8 @@ record ClusterSnapshot(
                         .apply(entry.getMember())
                         .handle((report, _) -> new MemberReport(entry, Optional.ofNullable(report))))
                 .toList();
-        Stream<MemberReport> departed =
-                node.departedMembers().listEntries(view).stream().map(entry -> new MemberReport(entry, Optional.empty()));
+        Stream<MemberReport> departed = node.departedMembers().listEntries(view).stream()
+                .map(entry -> new MemberReport(entry, Optional.empty()));
         return new ClusterSnapshot(
                 node.clusterId(),
                 context.self().getNodeId(),

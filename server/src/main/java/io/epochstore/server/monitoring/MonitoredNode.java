@@ -1,8 +1,8 @@
 package io.epochstore.server.monitoring;
 
-import io.epochstore.server.assignment.DepartedMembers;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.server.assignment.DepartedMembers;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.storehealth.StoreMonitor;

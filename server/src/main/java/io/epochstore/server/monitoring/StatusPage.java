@@ -1,6 +1,5 @@
 package io.epochstore.server.monitoring;
 
-import io.epochstore.server.health.MemberHealth;
 import static io.epochstore.server.monitoring.HtmlTable.renderElement;
 
 import io.epochstore.protocol.v1.ContainerReport;
@@ -9,6 +8,7 @@ import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.TakeoverReport;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.health.MemberHealth;
 import io.epochstore.server.monitoring.ClusterSnapshot.MemberReport;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -1,6 +1,5 @@
 package io.epochstore.server.placement;
 
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -64,7 +63,9 @@ final class LoadBalancer {
         // An empty member of a low weight may be unable to take any container, and must not block the others.
         double meanContainerLoad = meanLoad
                 * members.stream().mapToDouble(MemberLoad::getWeight).sum()
-                / Math.max(1, members.stream().mapToInt(MemberLoad::getContainerCount).sum());
+                / Math.max(
+                        1,
+                        members.stream().mapToInt(MemberLoad::getContainerCount).sum());
         MemberLoad leastLoaded = members.stream()
                 .filter(member -> !member.isCongested())
                 .min(Comparator.comparingDouble(member -> member.getLoadWith(meanContainerLoad)))
@@ -131,7 +132,8 @@ final class LoadBalancer {
     }
 
     private Transfer createExchange(MemberLoad source, MemberLoad destination, ContainerPlacement container) {
-        double idealNetLoad = (source.getLoad() - destination.getLoad()) / (1 / source.getWeight() + 1 / destination.getWeight());
+        double idealNetLoad =
+                (source.getLoad() - destination.getLoad()) / (1 / source.getWeight() + 1 / destination.getWeight());
         double netLoad = container.load();
         var returned = new ArrayList<ContainerPlacement>();
         for (ContainerPlacement candidate : destination.getMovableContainers()) {
@@ -155,7 +157,8 @@ final class LoadBalancer {
 
     private boolean hasSufficientGain(Transfer transfer) {
         MemberLoad source = transfer.source();
-        return transfer.netLoad() >= MIN_TRANSFER_RATIO * source.getLoad() * source.getWeight() / source.getContainerCount()
+        return transfer.netLoad()
+                        >= MIN_TRANSFER_RATIO * source.getLoad() * source.getWeight() / source.getContainerCount()
                 && transfer.destination().getLoadWith(transfer.netLoad())
                         <= source.getLoad() - MIN_GAIN_RATIO * meanLoad;
     }

@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /** Computes the next placement of containers: failover first, then drain, then balancing. */
@@ -35,8 +34,8 @@ public final class Placement {
 
     private Placement(List<ContainerPlacement> current, Map<Long, MemberPlacement> liveMembers) {
         this.liveMembers = liveMembers;
-        boolean onlyDegraded =
-                liveMembers.values().stream().noneMatch(member -> member.availability().isDestination());
+        boolean onlyDegraded = liveMembers.values().stream()
+                .noneMatch(member -> member.availability().isDestination());
         liveMembers.forEach((member, placement) -> {
             Availability availability = placement.availability();
             if (availability != Availability.DRAINING && (onlyDegraded || availability.isDestination())) {
@@ -44,7 +43,9 @@ public final class Placement {
             }
         });
         this.meanLoad = current.stream().mapToDouble(ContainerPlacement::load).sum()
-                / destinations.values().stream().mapToDouble(MemberLoad::getWeight).sum();
+                / destinations.values().stream()
+                        .mapToDouble(MemberLoad::getWeight)
+                        .sum();
         for (ContainerPlacement container : current) {
             int index = containers.size();
             checkArgument(
@@ -133,13 +134,14 @@ public final class Placement {
      * each of its stalls affects many appends, so the member's uptime counts first.
      */
     private MemberLoad selectDestination(ContainerPlacement container) {
-        Comparator<MemberLoad> byLoad = Comparator.comparingDouble(
-                member -> member.getLoadWith(container.load()) + (member.isCongested() ? CONGESTION_PENALTY_RATIO * meanLoad : 0));
+        Comparator<MemberLoad> byLoad = Comparator.comparingDouble(member -> member.getLoadWith(container.load())
+                + (member.isCongested() ? CONGESTION_PENALTY_RATIO * meanLoad : 0));
         if (container.load() <= meanLoad) {
             return Collections.min(destinations.values(), byLoad);
         }
         return destinations.values().stream()
-                .filter(member -> !member.isCongested() && member.hasFullWeight() && member.getMaxContainerLoad() <= meanLoad)
+                .filter(member ->
+                        !member.isCongested() && member.hasFullWeight() && member.getMaxContainerLoad() <= meanLoad)
                 .min(Comparator.comparing(MemberLoad::getUptime).thenComparing(byLoad))
                 .orElseGet(() -> Collections.min(destinations.values(), byLoad));
     }

@@ -1,6 +1,5 @@
 package io.epochstore.server.rpc;
 
-import io.epochstore.server.assignment.DepartedMembers;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.core.api.Container;
@@ -27,12 +26,12 @@ import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.RunMaintenanceRequest;
 import io.epochstore.protocol.v1.SetRetentionPausedRequest;
 import io.epochstore.protocol.v1.peer.Member;
-import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.assignment.ClusterOperations;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.assignment.CoordinationException;
+import io.epochstore.server.assignment.DepartedMembers;
 import io.epochstore.server.assignment.RetentionPauseReplicator;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;

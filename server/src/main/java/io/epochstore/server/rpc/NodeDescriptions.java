@@ -32,7 +32,8 @@ final class NodeDescriptions {
                 .map(entry -> entry.getMember().getNodeId())
                 .collect(Collectors.toSet());
         return Stream.concat(view.assignment().getMembersList().stream(), departedMembers.listEntries(view).stream())
-                .filter(entry -> !entry.getDraining() && describedIds.add(entry.getMember().getNodeId()))
+                .filter(entry -> !entry.getDraining()
+                        && describedIds.add(entry.getMember().getNodeId()))
                 .map(entry -> describeNode(entry).build())
                 .toList();
     }

@@ -1,13 +1,12 @@
 package io.epochstore.server.rpc;
 
 import com.google.protobuf.ByteString;
-import io.epochstore.protocol.v1.peer.EchoPayload;
-import io.epochstore.server.health.PeerTransfer;
 import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.AwaitTruncationsRequest;
 import io.epochstore.protocol.v1.peer.AwaitTruncationsResponse;
+import io.epochstore.protocol.v1.peer.EchoPayload;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.GetPositionRequest;
 import io.epochstore.protocol.v1.peer.HandOffRequest;
@@ -21,6 +20,7 @@ import io.epochstore.protocol.v1.peer.VerifyObjectRequest;
 import io.epochstore.protocol.v1.peer.VerifyObjectResponse;
 import io.epochstore.protocol.v1.peer.WatchHeartbeatsRequest;
 import io.epochstore.runtime.Cancellable;
+import io.epochstore.server.health.PeerTransfer;
 import io.epochstore.server.heartbeat.HeartbeatTransport;
 import io.epochstore.server.host.HandoffTransport;
 import io.epochstore.server.identity.JoinTransport;

@@ -1,12 +1,12 @@
 package io.epochstore.server.rpc;
 
-import io.epochstore.protocol.v1.peer.EchoPayload;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.AwaitTruncationsRequest;
 import io.epochstore.protocol.v1.peer.AwaitTruncationsResponse;
+import io.epochstore.protocol.v1.peer.EchoPayload;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.GetPositionRequest;
 import io.epochstore.protocol.v1.peer.HandOffRequest;

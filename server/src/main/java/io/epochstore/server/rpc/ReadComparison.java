@@ -1,9 +1,7 @@
 package io.epochstore.server.rpc;
 
-import java.util.concurrent.Future;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.v1.peer.Member;
-import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
@@ -13,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
@@ -115,7 +114,8 @@ public final class ReadComparison {
     private boolean awaitIntact(String key, CompletableFuture<Boolean> read) {
         try {
             if (!context.scheduler().awaitCompletion(read, ROUND_TIMEOUT)) {
-                throw new ObjectStoreException(ObjectStoreException.Kind.TRANSIENT, "the read of " + key + " is pending");
+                throw new ObjectStoreException(
+                        ObjectStoreException.Kind.TRANSIENT, "the read of " + key + " is pending");
             }
             return context.scheduler().await(read);
         } catch (ObjectStoreException failure) {

@@ -10,7 +10,6 @@ import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.assignment.Coordinator;
 import io.epochstore.server.heartbeat.ClientActivity;
 import io.epochstore.server.host.RoutingTable;
-import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.stub.StreamObserver;

@@ -1,15 +1,15 @@
 package io.epochstore.server.controller;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
-import io.epochstore.protocol.v1.peer.ProbeResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.ProbeResult;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.heartbeat.PeerHealth;
@@ -121,7 +121,11 @@ abstract class ControllerFixture {
                 .setMaxAppendLatencyMillis(200);
         for (ProbeResult.Kind kind : PROBE_KINDS) {
             long millis = probeMillis.row(member).getOrDefault(kind, 20L);
-            heartbeat.addProbesBuilder().setKind(kind).setSustainedMillis(millis).setPeakMillis(millis);
+            heartbeat
+                    .addProbesBuilder()
+                    .setKind(kind)
+                    .setSustainedMillis(millis)
+                    .setPeakMillis(millis);
         }
         for (int containerId = 0; containerId < CONTAINER_COUNT; containerId++) {
             ContainerEntry entry = assignment.getContainers(containerId);
@@ -131,8 +135,7 @@ abstract class ControllerFixture {
                         .addContainersBuilder()
                         .setContainerId(containerId)
                         .setState(isTarget ? targetState : HostedContainer.State.SERVING)
-                        .setLoadBytesPerSecond(
-                                loadsByContainer.getOrDefault(containerId, 2_000L))
+                        .setLoadBytesPerSecond(loadsByContainer.getOrDefault(containerId, 2_000L))
                         .getPositionBuilder()
                         .setEpoch(isTarget ? entry.getEpoch() + 1 : Math.max(1, entry.getEpoch()))
                         .setLogOffset(nowNanos);

@@ -1,9 +1,9 @@
 package io.epochstore.server.controller;
 
-import io.epochstore.protocol.v1.peer.Exclusion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.heartbeat.FailureDetector;
@@ -15,8 +15,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ElectionTest extends ControllerFixture {
     @Test

@@ -1,6 +1,5 @@
 package io.epochstore.server.controller;
 
-import io.epochstore.protocol.v1.peer.ProbeResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.protocol.v1.peer.ProbeResult;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.util.HashSet;
 import java.util.List;
@@ -117,7 +117,9 @@ class ProgressPolicyTest extends ControllerFixture {
             return containerId == 0 && faultyMembers.contains(member);
         };
         runForSeconds(13);
-        assertThat(faultyMembers).hasSize(2).contains(assignment.getContainers(0).getOwner());
+        assertThat(faultyMembers)
+                .hasSize(2)
+                .contains(assignment.getContainers(0).getOwner());
 
         faultyMembers.forEach(member -> probeMillis.put(member, ProbeResult.Kind.CHUNK_STORE, 10_000L));
         runForSeconds(1);

@@ -1,6 +1,5 @@
 package io.epochstore.server.health;
 
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.protocol.v1.peer.Exclusion;
@@ -11,6 +10,7 @@ import io.epochstore.server.heartbeat.PeerHealth;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -101,7 +101,8 @@ class HealthPolicyTest {
     @Test
     void slowTransferCountsOnlyIfNoOtherProbeIsSlowEverywhere() {
         UnaryOperator<PeerHealth> addSlowPeerProbe = member -> new PeerHealth.Alive(member.heartbeat().toBuilder()
-                .addProbes(ProbeResult.newBuilder().setKind(ProbeResult.Kind.PEER).setPeakMillis(1_500))
+                .addProbes(
+                        ProbeResult.newBuilder().setKind(ProbeResult.Kind.PEER).setPeakMillis(1_500))
                 .build());
         PeerHealth slow = addSlowPeerProbe.apply(createMember(10_000, 10_000, 0));
         PeerHealth fast = addSlowPeerProbe.apply(createMember(20, 30, 0));

@@ -272,8 +272,10 @@ class FailureDetectorTest {
     private CompletableFuture<Heartbeat> pollRelay() {
         relayedSequence += peersAnswerRelay ? 1 : 0;
         return zooKeeperReachable
-                ? CompletableFuture.completedFuture(
-                        Heartbeat.newBuilder().setSequence(relayedSequence).setHearsPeer(peersHearPeer).build())
+                ? CompletableFuture.completedFuture(Heartbeat.newBuilder()
+                        .setSequence(relayedSequence)
+                        .setHearsPeer(peersHearPeer)
+                        .build())
                 : CompletableFuture.failedFuture(new IOException("ZooKeeper is unreachable"));
     }
 

@@ -74,8 +74,7 @@ class PlacementTest {
         ModelCluster cluster = createFleet(new Random(seed));
         cluster.members.remove(7L);
 
-        for (ContainerPlacement after :
-                cluster.planPlacement(cluster.containers)) {
+        for (ContainerPlacement after : cluster.planPlacement(cluster.containers)) {
             ContainerPlacement before = cluster.containers.get(after.containerId());
             assertThat(cluster.members).containsKey(after.owner());
             assertThat(after.equals(before)).isEqualTo(before.owner() != 7);

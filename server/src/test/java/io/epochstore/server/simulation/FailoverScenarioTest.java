@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -301,8 +302,7 @@ class FailoverScenarioTest {
                     sources.add("operator");
                     Cancellable fault = run.getCluster()
                             .getNetwork()
-                            .addFault(new LinkFault(
-                                    LinkFault.Kind.SLOW, sources, List.of(run.getFirstSegmentOwner())));
+                            .addFault(new LinkFault(LinkFault.Kind.SLOW, sources, List.of(run.getFirstSegmentOwner())));
                     List<CompletableFuture<Duration>> latencies = new ArrayList<>();
                     for (int count = 0; count < 600; count++) {
                         CompletableFuture<?> append = writer.append(new byte[100]);
@@ -398,12 +398,15 @@ class FailoverScenarioTest {
 
     /** Stores a payload that no node caches, and passes {@code scenario} a read that returns whether it has succeeded. */
     private static void runWithStoredPayload(BiConsumer<ClusterSimulation, BooleanSupplier> scenario) {
+        // Incompressible, because a compressed block has bits whose corruption does not change its content.
+        byte[] payload = new byte[100];
+        new Random(0).nextBytes(payload);
         ClusterSimulation.runScript(0, 2, run -> {
             Workload workload = run.getWorkload();
             long segmentId = workload.getFirstSegmentId();
             int containerId = Routing.getContainerOfSegment(segmentId);
             run.getScheduler().await(workload.startOperatorTask((client, scheduler) -> {
-                scheduler.await(scheduler.await(client.openWriter(segmentId)).append(new byte[100]));
+                scheduler.await(scheduler.await(client.openWriter(segmentId)).append(payload));
                 scheduler.await(client.getAdmin().compactContainer(containerId));
                 scheduler.await(client.getAdmin()
                         .moveContainer(containerId, findOtherNode(run.getCluster(), run.getFirstSegmentOwner())));

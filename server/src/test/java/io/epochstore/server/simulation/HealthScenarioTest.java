@@ -91,7 +91,8 @@ class HealthScenarioTest {
     void slowLinksBetweenAllNodesReduceNoWeight() {
         ClusterSimulation.runScript(0, 4, run -> {
             List<String> hosts = run.getCluster().getNodeHosts();
-            Cancellable fault = run.getCluster().getNetwork().addFault(new LinkFault(LinkFault.Kind.SLOW, hosts, hosts));
+            Cancellable fault =
+                    run.getCluster().getNetwork().addFault(new LinkFault(LinkFault.Kind.SLOW, hosts, hosts));
 
             assertThat(run.waitUntil(() -> !listReducedNodes(run).isEmpty())).isFalse();
             fault.cancel();

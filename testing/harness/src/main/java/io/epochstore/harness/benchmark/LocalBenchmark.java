@@ -146,7 +146,8 @@ public final class LocalBenchmark {
             throws IOException, InterruptedException, ExecutionException {
         listener.onPhase(Phase.START_CLUSTER);
         boolean partitionable =
-                !workload.findFaults(FaultType.ISOLATE_FROM_PEERS).isEmpty() || !workload.findFaults(FaultType.ZONE_OUTAGE).isEmpty();
+                !workload.findFaults(FaultType.ISOLATE_FROM_PEERS).isEmpty()
+                        || !workload.findFaults(FaultType.ZONE_OUTAGE).isEmpty();
         ClusterSpec spec = new ClusterSpec(
                 directory, storeSpec, workload.nodes(), workload.containers(), 0, workload.nodeCores(), partitionable);
         try (LocalCluster cluster = LocalCluster.startWithoutNodes(spec.withCredentials(credentials));

@@ -1,8 +1,8 @@
 package io.epochstore.harness.fault;
 
-import io.epochstore.protocol.v1.GetClusterStatusResponse;
 import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.workload.Fault;
+import io.epochstore.protocol.v1.GetClusterStatusResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -57,12 +57,14 @@ final class ContainerMoves {
         String nodeId = move.targetNodeId();
         GetClusterStatusResponse topology = context.admin().getTopology().get();
         boolean slow = topology.getNodesList().stream()
-                .anyMatch(node -> node.getNodeId().equals(nodeId) && node.getExclusion().equals("slow"));
-        if (slow || NodeAdmission.isPending(
-                topology,
-                nodeId,
-                RunClock.readMicros() - log.findLastFaultMicros(nodeId),
-                RunClock.readMicros() - log.findLastClusterFaultMicros())) {
+                .anyMatch(node ->
+                        node.getNodeId().equals(nodeId) && node.getExclusion().equals("slow"));
+        if (slow
+                || NodeAdmission.isPending(
+                        topology,
+                        nodeId,
+                        RunClock.readMicros() - log.findLastFaultMicros(nodeId),
+                        RunClock.readMicros() - log.findLastClusterFaultMicros())) {
             return false;
         }
         String description = "container " + move.containerId() + " to " + nodeId;

@@ -1,17 +1,15 @@
 package io.epochstore.harness.fault;
 
-import io.epochstore.harness.workload.Workload;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import io.epochstore.harness.trace.RunClock;
 import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;
 import io.epochstore.emulator.control.Operation;
 import io.epochstore.harness.store.Emulators;
 import io.epochstore.harness.task.TaskGroup;
 import io.epochstore.harness.task.Tasks;
+import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.workload.Fault;
 import io.epochstore.harness.workload.Seeds;
+import io.epochstore.harness.workload.Workload;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.localcluster.LocalNode;
 import io.epochstore.protocol.v1.Route;
@@ -21,7 +19,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** The faults that need control of the processes of a {@link LocalCluster}. */
 final class ProcessFaults {

@@ -4,7 +4,6 @@ import io.epochstore.harness.admin.Takeover;
 import io.epochstore.harness.fault.FaultEvent;
 import io.epochstore.harness.trace.Interval;
 import io.epochstore.harness.trace.RunClock;
-import io.epochstore.harness.workload.FaultType;
 import io.epochstore.harness.workload.FaultType.Category;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +80,8 @@ record Disruption(int containerId, Category category, Interval interval, Optiona
         long endMicros = switch (fault.type()) {
             case BUCKET_SLOWDOWN -> startMicros;
             case NODE_SLOWDOWN -> startMicros + RunClock.toMicros(NODE_SLOWDOWN_SECONDS);
-            default -> takeover.map(Takeover::servingMicros).orElse(fault.active().endMicros());
+            default ->
+                takeover.map(Takeover::servingMicros).orElse(fault.active().endMicros());
         };
         return new Disruption(containerId, category, new Interval(startMicros, endMicros), takeover);
     }

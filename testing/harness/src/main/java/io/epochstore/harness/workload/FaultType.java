@@ -79,7 +79,8 @@ public enum FaultType {
     boolean requiresEmulator() {
         return category == Category.STORE
                 || category == Category.BUCKET
-                || this == ISOLATE_FROM_STORE || this == ZONE_OUTAGE
+                || this == ISOLATE_FROM_STORE
+                || this == ZONE_OUTAGE
                 || this == KILL_WITH_DELAYED_WRITES;
     }
 
