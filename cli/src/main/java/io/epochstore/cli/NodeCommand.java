@@ -150,7 +150,7 @@ final class NodeCommand implements Callable<Integer> {
         CompletableFuture<Void> pretouched = CompletableFuture.runAsync(allocator::pretouchRegion);
         try (var eventLoops = new EventLoopPool("event-loop", eventLoopCount);
                 S3Stores stores = S3Stores.open(storeUris, environment, eventLoops, allocator, nodeId)) {
-            ClusterRecord cluster = buckets.verifyBuckets(stores, environment);
+            ClusterRecord cluster = buckets.verifyBuckets(stores, containers.getStorageClass(), environment);
             BucketSafetyMonitor safety = buckets.createMonitor(stores, cluster, environment);
             Runnable settingsCheck = safety.startSettingsChecks();
             pretouched.join();

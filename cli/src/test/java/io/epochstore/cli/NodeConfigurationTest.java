@@ -32,7 +32,8 @@ class NodeConfigurationTest {
                 "\uFEFFID: 010\r\n\r\nport: 1 # comment\r\nevent-loops: 1\r\ninsecure: true\r\nzookeeper-plaintext: true\r\ngrant:\r\n- a read x y\r\n- b WRITE\r\n",
                 Map.of("NODE_PORT", "2", "NODE_EVENT_LOOPS", "2", "NODE_INSECURE", "false", "OTHER", "x"),
                 "--port=3",
-                "--hedge-delay=2s");
+                "--hedge-delay=2s",
+                "--storage-class=glacier-ir");
 
         assertThat(settings)
                 .contains(
@@ -43,6 +44,8 @@ class NodeConfigurationTest {
                         "zookeeper-plaintext = true",
                         "bind = 127.0.0.1",
                         "hedge-delay = 2000ms",
+                        "storage-class = GLACIER_IR",
+                        "compression-level = 2",
                         "grant = [a read x y, b write]");
     }
 
@@ -58,6 +61,9 @@ class NodeConfigurationTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             prot: 1                  | node.yaml:4: unknown setting 'prot'
             id: b                    | node.yaml:4: duplicate key 'id'
+            storage-class: GLACIER   | needs a restore before each read
+            storage-class: onezone_ia | has too little redundancy
+            compression-level: 10    | compression-level 10 is outside 0 to 9
             port:                    | node.yaml:4: 'port' has no value
             port: [1, 2]             | node.yaml:4: 'port' takes one value
             port: 70000              | port 70000 is outside

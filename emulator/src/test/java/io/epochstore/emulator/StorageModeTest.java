@@ -48,6 +48,23 @@ class StorageModeTest {
     }
 
     @Test
+    void diskModeKeepsTheStorageClassAcrossRestarts() throws IOException {
+        var info = new ObjectInfo("key", 3, 0, ObjectInfo.StorageClass.GLACIER_IR);
+        try (Storage storage = new Storage(directory, 1_000_000)) {
+            storage.createBucket("data");
+            ContentBuffer content = storage.allocateContent();
+            content.appendBytes(Unpooled.copiedBuffer("old", UTF_8));
+            storage.findBucket("data").orElseThrow().createObject(info, content);
+            content.release();
+        }
+        try (Storage storage = new Storage(directory, 1_000_000)) {
+            assertThat(storage.findBucket("data").orElseThrow().listObjects("", ""))
+                    .toIterable()
+                    .containsExactly(info);
+        }
+    }
+
+    @Test
     void diskModeRefusesToStartWithTruncatedObjectFile() throws IOException {
         try (EmulatorFixture fixture = new EmulatorFixture(EmulatorOptions.onDisk(directory))) {
             fixture.putObject("key", "content");

@@ -2,6 +2,7 @@ package io.epochstore.cli.config;
 
 import io.epochstore.core.bucket.StoreOutages;
 import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.objectstore.StorageClass;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.runtime.Environment;
 import java.time.Duration;
@@ -26,10 +27,12 @@ public final class BucketOptions {
     private @Nullable Duration hedgeDelay;
 
     /** Returns the cluster record, or throws if a node must not serve from {@code stores}. Blocks. */
-    public ClusterRecord verifyBuckets(S3Stores stores, Environment environment) {
+    public ClusterRecord verifyBuckets(S3Stores stores, StorageClass storageClass, Environment environment) {
+        safety.setStorageClass(storageClass);
         return StoreOutages.awaitResult(environment, () -> {
             ClusterRecord cluster = ClusterRecord.loadAndVerify(stores.getRetryingBuckets(), environment);
             safety.verifySafety(stores, ClusterRecord.KEY, environment);
+            stores.verifyStorageClass(storageClass);
             return cluster;
         });
     }

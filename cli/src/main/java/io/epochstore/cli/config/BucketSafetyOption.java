@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.core.bucket.BucketEditor;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.objectstore.StorageClass;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.runtime.Environment;
@@ -23,6 +24,13 @@ public final class BucketSafetyOption {
             names = "--accept-unsafe-bucket",
             description = "Use a bucket although its server or a setting loses data, leaks space or cannot be read.")
     private boolean unsafeBucketAccepted;
+
+    private StorageClass storageClass = StorageClass.STANDARD;
+
+    /** Makes later checks cover the objects that this process creates in {@code newClass}. */
+    void setStorageClass(StorageClass newClass) {
+        storageClass = newClass;
+    }
 
     /** Throws if a bucket of {@code stores}, which may be empty, is on a server that would lose data. No option waives this. Blocks. */
     public static void verifyNewStore(S3Stores stores) {
@@ -66,6 +74,7 @@ public final class BucketSafetyOption {
     void verifyLifecycleRules(S3Stores stores) {
         if (!unsafeBucketAccepted) {
             verifyFindings(stores.findExpiringRules());
+            verifyFindings(stores.findArchiveTiers(storageClass));
         }
     }
 
@@ -97,7 +106,10 @@ public final class BucketSafetyOption {
     }
 
     private List<String> inspectStore(S3Stores stores, String existingKey) {
-        return runChecks(List.of(stores::findUnsafeServers, () -> stores.findUnsafeSettings(existingKey)));
+        return runChecks(List.of(
+                stores::findUnsafeServers,
+                () -> stores.findUnsafeSettings(existingKey),
+                () -> stores.findArchiveTiers(storageClass)));
     }
 
     private List<String> runChecks(List<Supplier<List<String>>> checks) {

@@ -4,12 +4,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.MemorySettings;
+import io.epochstore.core.format.chunk.SegmentChunkSettings;
+import io.epochstore.core.format.chunk.ZstdCompressor;
 import io.epochstore.core.write.commit.CommitPolicy;
 import io.epochstore.core.write.commit.CommitSettings;
+import io.epochstore.objectstore.StorageClass;
 import io.netty.util.internal.PlatformDependent;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The thresholds of {@link ContainerConfig} that an operator may change. */
 public final class ContainerOptions {
@@ -64,7 +69,46 @@ public final class ContainerOptions {
                     "A fixed period for a container's log chunks, which trades latency for PUT requests; by default, it adapts to the load and the store.")
     private @Nullable Duration commitInterval;
 
+    // Level 9 stores 6% to 11% fewer bytes of telemetry than the default. It is off because it needs 7 to 10 times the
+    // CPU
+    // time. Set it for data that is kept for a year or more. See journal/compression.md.
+    @Option(
+            names = "--compression-level",
+            paramLabel = "LEVEL",
+            description = "The zstd level of new segment chunks, from 1 to 9; 0 stores them uncompressed.")
+    private int compressionLevel = ZstdCompressor.DEFAULT_LEVEL;
+
+    // The colder classes cost as little as a sixth of Standard. They are off because only Amazon S3 has them, and two
+    // of
+    // them charge for reads. Set one for data that is kept for months. See journal/compression.md.
+    @Option(
+            names = "--storage-class",
+            paramLabel = "CLASS",
+            converter = StorageClassConverter.class,
+            description = "The S3 storage class of large, long-lived segment chunks: ${COMPLETION-CANDIDATES}.")
+    private StorageClass storageClass = StorageClass.STANDARD;
+
+    static final class StorageClassConverter implements ITypeConverter<StorageClass> {
+        @Override
+        public StorageClass convert(String name) {
+            try {
+                return StorageClass.parse(name);
+            } catch (IllegalArgumentException failure) {
+                throw new TypeConversionException(failure.getMessage());
+            }
+        }
+    }
+
+    public StorageClass getStorageClass() {
+        return storageClass;
+    }
+
     public ContainerConfig createConfig() {
+        checkArgument(
+                0 <= compressionLevel && compressionLevel <= ZstdCompressor.MAX_LEVEL,
+                "compression-level %s is outside 0 to %s",
+                compressionLevel,
+                ZstdCompressor.MAX_LEVEL);
         validateBudget("append-memory", appendBytes);
         validateBudget("recovery-memory", recoveryBytes);
         validateBudget("read-memory", readBytes);
@@ -85,6 +129,9 @@ public final class ContainerOptions {
                         derived.rowCacheBytes(),
                         derived.tableWriteBytes(),
                         derived.takeoverBytes()))
+                .withSegmentChunks(SegmentChunkSettings.DEFAULT
+                        .withCompressionLevel(compressionLevel)
+                        .withStorageClass(storageClass))
                 .withCommit(CommitSettings.DEFAULT.withPolicy(
                         commitInterval == null ? CommitPolicy.ADAPTIVE : CommitPolicy.ofFixedInterval(commitInterval)));
     }

@@ -3,6 +3,7 @@ package io.epochstore.core.simulation;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.epochstore.core.format.chunk.ChunkReader;
+import io.epochstore.core.format.chunk.ZstdEncoding;
 import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
@@ -108,6 +109,15 @@ final class StoreMonitor {
                                         .size()
                                 > PackRow.PAGE_EXTENTS,
                 RarePath.PACK_WITH_SEVERAL_PAGES);
+        history.countIf(
+                key instanceof SegmentChunkKey
+                        && new ChunkReader(openStore(key), scheduler)
+                                        .readFooter(key)
+                                        .getFirst()
+                                        .encoding()
+                                instanceof ZstdEncoding encoding
+                        && !encoding.seekPoints().isEmpty(),
+                RarePath.COMPRESSED_CHUNK_WITH_SEEK_POINTS);
         boolean seal = isSeal(key);
         if (key instanceof FenceKey) {
             permanentKeys.add(key);

@@ -41,9 +41,7 @@ final class BucketInspector {
             checkExpiration(lifecycleRules);
             checkVersioning(lifecycleRules);
             if (lifecycleRules.stream().anyMatch(rule -> rule.hasTransition("INTELLIGENT_TIERING"))) {
-                // Servers differ in the name of this document's root element.
-                readConfiguration("intelligent-tiering", "List.*IntelligentTieringConfigurations.*")
-                        .ifPresent(this::checkArchiveTiers);
+                var _ = findArchiveTiers();
             }
         } catch (ObjectStoreException failure) {
             if (failure.isRetryable()) {
@@ -57,6 +55,14 @@ final class BucketInspector {
     /** Returns a message for each lifecycle rule that expires or archives live objects. */
     List<String> findExpiringRules() {
         checkExpiration(readLifecycleRules());
+        return findings;
+    }
+
+    /** Returns a message for each configuration that archives objects of the class Intelligent-Tiering. */
+    List<String> findArchiveTiers() {
+        // Servers differ in the name of this document's root element.
+        readConfiguration("intelligent-tiering", "List.*IntelligentTieringConfigurations.*")
+                .ifPresent(this::checkArchiveTiers);
         return findings;
     }
 

@@ -6,6 +6,7 @@ import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.RetryPolicy;
+import io.epochstore.objectstore.StorageClass;
 import io.epochstore.objectstore.http.HttpTransport;
 import io.epochstore.objectstore.http.Origins;
 import io.epochstore.objectstore.scheduler.StoreSession;
@@ -150,6 +151,26 @@ public final class S3Stores implements AutoCloseable {
     /** Returns those messages of {@link #findUnsafeSettings} that name a lifecycle rule. Throws if the rules are unreadable. */
     public List<String> findExpiringRules() {
         return inspectBuckets(client -> new BucketInspector(client, environment).findExpiringRules());
+    }
+
+    /** Returns a message for each configuration that would archive objects created in {@code storageClass}. Throws if it is unreadable. */
+    public List<String> findArchiveTiers(StorageClass storageClass) {
+        return storageClass == StorageClass.INTELLIGENT_TIERING
+                ? inspectBuckets(client -> new BucketInspector(client, environment).findArchiveTiers())
+                : List.of();
+    }
+
+    /** Throws {@link IllegalArgumentException} if a bucket refuses a PUT in {@code storageClass}. Blocks. */
+    public void verifyStorageClass(StorageClass storageClass) {
+        List<String> refusingBuckets = inspectBuckets(client -> storageClass == StorageClass.STANDARD
+                        || new StorageClassProbe(client, environment).isClassAccepted(storageClass)
+                ? List.of()
+                : List.of(client.getUri().bucket()));
+        checkArgument(
+                refusingBuckets.isEmpty(),
+                "storage-class %s is not supported by bucket %s",
+                storageClass,
+                String.join(", ", refusingBuckets));
     }
 
     /** Returns a message for each bucket whose server is known to lose data. The buckets may be empty. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.StorageClass;
 import io.epochstore.runtime.SystemEnvironment;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,6 +130,18 @@ class BucketInspectorTest {
     }
 
     @Test
+    void archiveTiersAreUnsafeForObjectsCreatedInIntelligentTiering() throws IOException {
+        setTieringConfiguration("prod/", false);
+
+        assertThat(inspectBucket(stores -> stores.findArchiveTiers(StorageClass.GLACIER_IR)))
+                .isEmpty();
+        assertThat(inspectBucket(stores -> stores.findArchiveTiers(StorageClass.INTELLIGENT_TIERING)))
+                .singleElement()
+                .asString()
+                .contains("configuration 'cold' archives live objects");
+    }
+
+    @Test
     void replicaIsUnsafe() throws IOException {
         replicationStatus = "REPLICA";
         assertSingleFinding("asynchronous replica");
@@ -179,6 +193,10 @@ class BucketInspectorTest {
     }
 
     private List<String> inspectBucket() throws IOException {
+        return inspectBucket(stores -> stores.findUnsafeSettings("cluster"));
+    }
+
+    private List<String> inspectBucket(Function<S3Stores, List<String>> inspection) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         server.createContext("/", exchange -> {
             try (exchange) {
@@ -198,7 +216,7 @@ class BucketInspectorTest {
         var uris = StoreUri.parseList("s3://" + bucketName + "/prod?endpoint=http://127.0.0.1:"
                 + server.getAddress().getPort());
         try (S3Stores stores = S3Stores.open(uris, SystemEnvironment.create(), ByteBufAllocator.DEFAULT, "test")) {
-            return stores.findUnsafeSettings("cluster");
+            return inspection.apply(stores);
         } finally {
             server.stop(0);
         }
