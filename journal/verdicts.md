@@ -8,9 +8,9 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 |---|---|---|
 | **Lost data** | | |
 | Lost last log chunk | [Detected](bug-lost-last-log-chunk.md) | The witness reports it. Three log buckets keep the bytes |
-| Recent copy serves after a crash of all nodes | Partly open | [Fixed](bug-outdated-copy-serves.md) at another endpoint, [open](bug-snapshot-at-original-endpoint.md) at the original's URI |
+| Recent copy serves after a crash of all nodes | Fixed | [By its identity](bug-outdated-copy-serves.md) at another endpoint, [by the witness](bug-snapshot-at-original-endpoint.md) at the original's URI |
 | Old copy serves with an empty ZooKeeper | Partly open | The same two files |
-| Cluster on a copy uses the original's added buckets | Partly open | [Fixed](bug-snapshot-uses-original-buckets.md), [except at the original's URI](bug-snapshot-at-original-endpoint.md) |
+| Cluster on a copy uses the original's added buckets | Fixed | [By owner records](bug-snapshot-uses-original-buckets.md), [and at the URI of a running original](bug-snapshot-at-original-endpoint.md) |
 | Lost permanent log seal | [Fixed](bug-lost-log-seal.md) | Also [with a second loss in the journal](bug-lost-log-seal-and-journal-slot.md), and for [overwritten seals](bug-minio-read-error-overwrites-seal.md). [By the witness](bug-lost-seals-and-fences.md) if the fences are lost too |
 | Two owners of one epoch | [Fixed](bug-two-owners-after-two-losses.md) | By reads of later slots, and by the witness |
 | Replaced epoch record unprotects seals | [Fixed](bug-replaced-record-unprotects-seals.md) | |

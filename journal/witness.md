@@ -54,6 +54,20 @@ ZooKeeper's own purge runs at most hourly in version 3.9, so the embedded server
 **Not built: a listing instead of the witness.** A takeover without a witness record could list its epoch's log, and so find the survivors of a lost run. It would help only after ZooKeeper's data is
 lost too, and not against a lost tail.
 
+## Receipts
+
+A client that saw a lost commit is the last party that knows of it. Receipts cost no request and no latency in a stable epoch.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What a receipt above the end does | It fails that client's requests | Marking the container `DAMAGED`, as designed. Later epochs have then already reused the offsets, and no repair undoes that. It also needs a MAC, or any reader could stop a container, and after a rollback the key of that MAC is gone with the epoch record |
+| How unary calls and reads carry them | One header, handled by an interceptor | A field in each of 14 request and response types |
+| Appends | They return receipts, and the client checks old ones in the background | A check before each stream's first append. It must hold later batches outside the append budget, or add a round trip to every handoff. So a writer whose own appends are intact can append for one more round trip after a loss; its offsets are correct for the new history |
+| An epoch record that cannot be read | The request proceeds after 2 s, and the client keeps the receipt | Waiting. The container does not need that record, and its bucket may be down |
+| A corrupted receipt | It has a CRC32C, and is ignored | None; it would refuse its client for good |
+
+The first read or subscription after a change of the epoch waits for two parallel GETs. The takeover has read those records, and could pass them on.
+
 ## Wrong guesses
 
 - The first model had integer versions and a rollback to any snapshot. It had not finished after 10 million states. A bit for each claimant that has read the current version, and a second claimant
@@ -97,3 +111,6 @@ Each proof gives two histories that no surviving party can tell apart.
 4. **A needless report.** A slot that was recorded, and whose reply was never sent, equals one whose reply was sent. Both must be reported.
 5. **A stale read after the loss of the next epoch's record and first journal slot.** A read is confirmed by GETs of those keys, and a commit may not come. A read of the witness for each probe would narrow this
    to W, but adds a ZooKeeper `sync` to every read of an idle container. That was not built. It loses no data, and ends when the node commits or sees the assignment.
+6. **A clone at the original's URIs.** While the original is stopped or silent, every response to the clone equals one to the restarted original, which must serve.
+
+Receipts narrow 2 and 3 to clients that have exited. A client that returns without any state is a new client.

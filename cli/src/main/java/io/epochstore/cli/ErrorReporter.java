@@ -91,7 +91,7 @@ final class ErrorReporter implements CommandLine.IExecutionExceptionHandler, Com
                     OFFSET_OUT_OF_RANGE,
                     OFFSET_MISMATCH,
                     WRITER_FENCED -> ExitCodes.CONFLICT;
-            case DATA_CORRUPTED, CHECKSUM_MISMATCH -> ExitCodes.DATA_CORRUPTED;
+            case DATA_CORRUPTED, COMMIT_LOST, CHECKSUM_MISMATCH -> ExitCodes.DATA_CORRUPTED;
             case ACCESS_DENIED -> ExitCodes.ACCESS_DENIED;
             default -> ExitCodes.FAILURE;
         };

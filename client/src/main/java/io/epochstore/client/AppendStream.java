@@ -18,6 +18,7 @@ import java.util.Set;
  */
 final class AppendStream implements NodeCall.Handler<AppendResponse> {
     private final AppendPipeline pipeline;
+    private final CallDispatcher dispatcher;
     private final RoutingTable routes;
     private final Connection connection;
     private final NodeCall<AppendRequest, AppendResponse> call;
@@ -29,6 +30,7 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
 
     AppendStream(AppendPipeline pipeline, CallDispatcher dispatcher, RoutingTable routes, Connection connection) {
         this.pipeline = pipeline;
+        this.dispatcher = dispatcher;
         this.routes = routes;
         this.connection = connection;
         call = dispatcher.startCall(connection, SegmentServiceGrpc.getAppendMethod(), this);
@@ -73,6 +75,7 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
 
     @Override
     public void onResponse(AppendResponse response) {
+        routes.addReceipts(dispatcher, response.getReceiptsList());
         unansweredCount -= response.getRepliesCount();
         if (response.getRepliesCount() > 0) {
             pipeline.getQueue(

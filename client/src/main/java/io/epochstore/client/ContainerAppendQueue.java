@@ -282,6 +282,11 @@ final class ContainerAppendQueue {
         if (backoffTimer != null || address == null || unsent.isEmpty()) {
             return;
         }
+        ErrorDetail loss = route.getReceipts().getLoss();
+        if (loss != null) {
+            pipeline.getLoop().execute(() -> failAllWriters(new RequestRefusedException(loss)));
+            return;
+        }
         if (stream == null) {
             stream = pipeline.getStream(new Connection(address, connectionIndex));
         }

@@ -9,7 +9,13 @@ import org.jspecify.annotations.Nullable;
 /** The node that a request should go to, which may change while the request is pending. Confined to the event loop. */
 sealed class Destination permits ContainerRoute {
     private final Set<Runnable> listeners = new LinkedHashSet<>();
+    private final ContainerReceipts receipts = new ContainerReceipts(this);
     private @Nullable String address;
+
+    /** Returns the receipts that calls to this destination present. Only the owner of a container issues any. */
+    final ContainerReceipts getReceipts() {
+        return receipts;
+    }
 
     /** Returns the node's address, or null if no node is known. */
     final @Nullable String getAddress() {

@@ -100,7 +100,7 @@ public final class EpochstoreClient implements AutoCloseable {
         this.requestTimeout = config.requestTimeout;
         this.writerOpener = new WriterOpener(dispatcher, routes, config);
         this.appendPipeline = new AppendPipeline(dispatcher, routes, config);
-        this.subscriptionStreams = new SubscriptionStreams(dispatcher, config.subscriptionWindowBytes);
+        this.subscriptionStreams = new SubscriptionStreams(dispatcher, routes, config.subscriptionWindowBytes);
         this.admin = new AdminClient(dispatcher, routes, watcher.getResponsiveNode(), config);
         loop.execute(() -> watcher.setReplacementListener(subscriptionStreams::failSubscriptions));
     }

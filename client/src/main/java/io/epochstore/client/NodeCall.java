@@ -1,12 +1,16 @@
 package io.epochstore.client;
 
+import io.epochstore.protocol.Receipts;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.Receipt;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.net.ConnectException;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -44,7 +48,12 @@ final class NodeCall<Q, R> {
         this.address = address;
         this.handler = handler;
         this.observer = observer;
-        var listener = new EventListener();
+        List<Receipt> presented =
+                handler.findReceipts().map(ContainerReceipts::getReceipts).orElse(List.of());
+        if (handler.findReceipts().isPresent()) {
+            Receipts.writeHeader(headers, presented);
+        }
+        var listener = new EventListener(presented);
         try {
             ClientCall<Q, R> created = callFactory.apply(new InputTracerFactory());
             created.start(listener, headers);
@@ -142,6 +151,20 @@ final class NodeCall<Q, R> {
     }
 
     private final class EventListener extends ClientCall.Listener<R> {
+        private final List<Receipt> presented;
+
+        EventListener(List<Receipt> presented) {
+            this.presented = presented;
+        }
+
+        @Override
+        public void onHeaders(Metadata headers) {
+            for (Receipt issued : Receipts.readHeader(headers)) {
+                dispatchEvent(() ->
+                        handler.findReceipts().ifPresent(receipts -> receipts.replaceReceipts(presented, issued)));
+            }
+        }
+
         @Override
         public void onMessage(R response) {
             dispatchEvent(() -> {
@@ -183,6 +206,11 @@ final class NodeCall<Q, R> {
         void onClose(ErrorDetail error);
 
         default void onReady() {}
+
+        /** Returns the receipts that the call presents in its headers, and that its response replaces. */
+        default Optional<ContainerReceipts> findReceipts() {
+            return Optional.empty();
+        }
 
         /** Returns whether the events of other calls may overtake those of this one. */
         default boolean isBackground() {

@@ -12,6 +12,7 @@ import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,11 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
             call.cancel();
             call = null;
         }
+    }
+
+    @Override
+    public Optional<ContainerReceipts> findReceipts() {
+        return Optional.of(getReceipts());
     }
 
     @Override

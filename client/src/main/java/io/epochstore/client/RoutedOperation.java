@@ -63,6 +63,7 @@ abstract class RoutedOperation implements CallDispatcher.PendingWork {
     /** Ends the current attempt, and then retries or fails the operation. */
     final void handleAttemptError(ErrorDetail error) {
         if (!Errors.isRetryable(error)) {
+            getReceipts().recordError(error);
             fail(new RequestRefusedException(error));
             return;
         }
@@ -94,6 +95,10 @@ abstract class RoutedOperation implements CallDispatcher.PendingWork {
         timeoutTimer.cancel();
         destination.removeListener(destinationListener);
         dispatcher.removePendingWork(this);
+    }
+
+    final ContainerReceipts getReceipts() {
+        return destination.getReceipts();
     }
 
     final boolean isFinished() {

@@ -2,9 +2,11 @@ package io.epochstore.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstore.protocol.Receipts;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.SegmentNames;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.Receipt;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -52,6 +54,15 @@ final class RoutingTable {
             throw new RequestRefusedException(ErrorReason.INVALID_ARGUMENT, requireNonNull(invalid.getMessage()));
         }
         return routes.get(Routing.getContainerOfName(name, routes.size()));
+    }
+
+    /** Keeps the receipts of a stream's response. Loop only. */
+    void addReceipts(CallDispatcher dispatcher, List<Receipt> receipts) {
+        for (Receipt receipt : receipts) {
+            if (Receipts.isIntact(receipt)) {
+                getRoute(receipt.getContainerId()).getReceipts().addReceipt(dispatcher, receipt);
+            }
+        }
     }
 
     Stream<ContainerRoute> streamRoutes() {

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.client.frame.PayloadParts;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.Receipts;
 import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.Receipt;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.protocol.v1.SubscribeResponse;
@@ -13,6 +15,7 @@ import io.epochstore.protocol.v1.SubscriptionEvent;
 import io.epochstore.protocol.v1.SubscriptionLimit;
 import io.epochstore.protocol.v1.SubscriptionStart;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +24,13 @@ import java.util.Set;
 /** Multiplexes all subscriptions over one stream per node, and opens another when that is full. Confined to the event loop. */
 final class SubscriptionStreams {
     private final CallDispatcher dispatcher;
+    private final RoutingTable routes;
     private final int windowBytes;
     private final Map<String, NodeStream> streams = new HashMap<>();
     private final Set<TailSubscription> activeSubscriptions = new LinkedHashSet<>();
 
-    SubscriptionStreams(CallDispatcher dispatcher, int windowBytes) {
+    SubscriptionStreams(CallDispatcher dispatcher, RoutingTable routes, int windowBytes) {
+        this.routes = routes;
         this.dispatcher = dispatcher;
         this.windowBytes = windowBytes;
     }
@@ -62,6 +67,7 @@ final class SubscriptionStreams {
         private final NodeCall<SubscribeRequest, SubscribeResponse> call;
         private final Map<Long, TailSubscription> subscriptions = new HashMap<>();
         private final SubscribeRequest.Builder batch = SubscribeRequest.newBuilder();
+        private final Set<ContainerReceipts> batchReceipts = new HashSet<>();
         private int batchItemCount;
         private long lastSubscriptionId;
 
@@ -81,11 +87,27 @@ final class SubscriptionStreams {
 
         /** Starts a subscription and returns its id. */
         long subscribe(TailSubscription subscription, SubscriptionStart.Builder start) {
+            presentReceipts(subscription.getReceipts());
             long subscriptionId = ++lastSubscriptionId;
             subscriptions.put(subscriptionId, subscription);
             batch.addStarts(start.setSubscriptionId(subscriptionId));
             onItemAdded();
             return subscriptionId;
+        }
+
+        /** Leaves room for a start in the same batch, which is the only one that the receipts apply to. */
+        private void presentReceipts(ContainerReceipts receipts) {
+            if (batchReceipts.contains(receipts)) {
+                return;
+            }
+            if (batchItemCount + Receipts.MAX_PER_CONTAINER >= ProtocolLimits.MAX_BATCH_ITEMS) {
+                sendBatch();
+            }
+            batchReceipts.add(receipts);
+            for (Receipt receipt : receipts.getReceipts()) {
+                batch.addReceipts(receipt);
+                onItemAdded();
+            }
         }
 
         void raiseLimit(long subscriptionId, long limitOffset) {
@@ -120,6 +142,7 @@ final class SubscriptionStreams {
                 call.abortForChecksum();
                 return;
             }
+            routes.addReceipts(dispatcher, response.getReceiptsList());
             int payloadIndex = 0;
             for (SubscriptionEvent event : response.getEventsList()) {
                 ByteString data = response.getPayload().substring(payloadIndex, payloadIndex + event.getLength());
@@ -153,6 +176,7 @@ final class SubscriptionStreams {
                 call.send(batch.build());
             }
             batch.clear();
+            batchReceipts.clear();
             batchItemCount = 0;
         }
     }

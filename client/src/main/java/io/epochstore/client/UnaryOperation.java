@@ -7,6 +7,7 @@ import io.epochstore.protocol.v1.ErrorReason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,11 @@ final class UnaryOperation<Q, R> extends RoutedOperation {
             call = dispatcher.startCall(address, method.descriptor(), this);
             call.requestResponses(1);
             call.sendLast(request);
+        }
+
+        @Override
+        public Optional<ContainerReceipts> findReceipts() {
+            return Optional.of(getReceipts());
         }
 
         @Override

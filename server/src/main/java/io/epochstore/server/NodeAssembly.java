@@ -41,10 +41,12 @@ import io.epochstore.server.rpc.RetentionBarrier;
 import io.epochstore.server.rpc.RoutingService;
 import io.epochstore.server.rpc.SegmentService;
 import io.epochstore.server.rpc.append.AppendMethod;
+import io.epochstore.server.rpc.call.CallReceipts;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.forward.CallForwarder;
 import io.epochstore.server.storehealth.StoreMonitor;
 import io.grpc.BindableService;
+import io.grpc.ServerInterceptors;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
@@ -144,7 +146,8 @@ public final class NodeAssembly {
         this.frameMethods = segmentService.getFrameMethods();
         this.appendMethod = segmentService.getAppendMethod();
         this.services = List.of(
-                forwarder.enableForwarding(segmentService),
+                forwarder.enableForwarding(
+                        () -> ServerInterceptors.intercept(segmentService, new CallReceipts.Interceptor())),
                 forwarder.enableForwarding(adminService),
                 forwarder.enableForwarding(new PinService(router)),
                 routingService,

@@ -11,6 +11,7 @@ import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.epochstore.client.frame.MessageCodec;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.Receipts;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.frame.FrameFormat;
 import io.epochstore.protocol.frame.FrameType;
@@ -20,10 +21,13 @@ import io.epochstore.protocol.v1.AppendHeader;
 import io.epochstore.protocol.v1.AppendReply;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.CallOpening;
+import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
+import io.epochstore.protocol.v1.GetSegmentInfoRequest;
 import io.epochstore.protocol.v1.OpenWriterItem;
 import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.ReadRequest;
+import io.epochstore.protocol.v1.Receipt;
 import io.epochstore.protocol.v1.RunMaintenanceRequest;
 import io.epochstore.protocol.v1.SealSegmentRequest;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
@@ -41,7 +45,9 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -107,6 +113,39 @@ class ForwardingTest {
         }
         assertThat(deliveredBytes.toByteArray()).isEqualTo(expected.toByteArray());
         subscription.halfClose();
+    }
+
+    @Test
+    void relaysReceiptsInBothDirections() throws Exception {
+        GetSegmentInfoRequest request = GetSegmentInfoRequest.newBuilder()
+                .setSegmentId(cluster.createSegment(0))
+                .build();
+        var responseHeaders = new AtomicReference<Metadata>();
+        assertThat(presentReceipts(List.of())
+                        .withInterceptors(
+                                MetadataUtils.newCaptureMetadataInterceptor(responseHeaders, new AtomicReference<>()))
+                        .getSegmentInfo(request)
+                        .hasError())
+                .isFalse();
+        Receipt issued = Receipts.readHeader(responseHeaders.get()).getFirst();
+        Receipt uncommitted = Receipts.createReceipt(0, issued.getEpoch(), issued.getClaimId(), Long.MAX_VALUE);
+        Receipt corrupted = issued.toBuilder().setLogOffset(Long.MAX_VALUE).build();
+
+        assertThat(presentReceipts(List.of(issued, corrupted))
+                        .getSegmentInfo(request)
+                        .hasError())
+                .isFalse();
+        assertThat(presentReceipts(List.of(issued, uncommitted))
+                        .getSegmentInfo(request)
+                        .getError()
+                        .getReason())
+                .isEqualTo(ErrorReason.COMMIT_LOST);
+    }
+
+    private static SegmentServiceGrpc.SegmentServiceBlockingV2Stub presentReceipts(List<Receipt> receipts) {
+        var headers = new Metadata();
+        Receipts.writeHeader(headers, receipts);
+        return segments.withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
     }
 
     @Test

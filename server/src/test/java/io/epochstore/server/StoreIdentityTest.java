@@ -12,7 +12,6 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.EnsembleRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.core.format.layout.EpochKey;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
@@ -21,12 +20,20 @@ import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.protocol.Receipts;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.GetSegmentInfoRequest;
 import io.epochstore.protocol.v1.NodeDescription;
 import io.epochstore.protocol.v1.Route;
+import io.epochstore.protocol.v1.SegmentResponse;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.server.identity.IdentityConflictException;
 import io.epochstore.server.identity.WrongStoreException;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -38,6 +45,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
@@ -327,18 +335,46 @@ class StoreIdentityTest {
     }
 
     @Test
-    void oldSnapshotAtTheOriginalEndpointDoesNotServeWithEmptyZooKeeper() throws IOException {
+    void oldSnapshotAtTheOriginalEndpointWithEmptyZooKeeperRefusesAClientThatHasReadMore() throws IOException {
         ObjectStore snapshot = replicateBucket("");
+        var earlierReceipt = new AtomicReference<Metadata>(new Metadata());
+        Receipts.writeHeader(earlierReceipt.get(), List.of());
+        assertThat(getSegmentInfo("node-0", earlierReceipt).getSegment().getLength())
+                .isEqualTo(1);
         appendText("node-0", "B");
+        var laterReceipt = new AtomicReference<>(earlierReceipt.get());
+        assertThat(getSegmentInfo("node-0", laterReceipt).getSegment().getLength())
+                .isEqualTo(2);
         cluster.getNode("node-0").close();
         try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
             cluster.startNode("other", snapshot, ensemble);
-            boolean serves = cluster.getNode("other").awaitAdmission(TIMEOUT);
+            appendText("other", "C");
 
-            KnownBug.expectFailure(
-                    "bug-snapshot-at-original-endpoint",
-                    () -> assertThat(serves ? readText("other") : "refused").isIn("AB", "refused"));
+            assertThat(getSegmentInfo("other", laterReceipt).getError().getReason())
+                    .isEqualTo(ErrorReason.COMMIT_LOST);
+            assertThat(getSegmentInfo("other", earlierReceipt).hasError()).isFalse();
             cluster.getNode("other").close();
+        }
+    }
+
+    /** Presents the receipts in {@code receiptHeaders}, and replaces them with the headers of the response. */
+    private SegmentResponse getSegmentInfo(String nodeId, AtomicReference<Metadata> receiptHeaders) {
+        var headers = new Metadata();
+        Receipts.copyHeader(receiptHeaders.get(), headers);
+        ManagedChannel channel = NettyChannelBuilder.forTarget(
+                        cluster.getNode(nodeId).getAddress())
+                .intercept(
+                        MetadataUtils.newAttachHeadersInterceptor(headers),
+                        MetadataUtils.newCaptureMetadataInterceptor(receiptHeaders, new AtomicReference<>()))
+                .usePlaintext()
+                .build();
+        try {
+            return SegmentServiceGrpc.newBlockingStub(channel)
+                    .getSegmentInfo(GetSegmentInfoRequest.newBuilder()
+                            .setSegmentId(segmentId)
+                            .build());
+        } finally {
+            channel.shutdownNow();
         }
     }
 
@@ -474,9 +510,7 @@ class StoreIdentityTest {
 
             boolean admitted = awaitAdmissionOrConflict("other");
             cluster.getNode("other").close();
-            KnownBug.expectFailure(
-                    "bug-snapshot-at-original-endpoint",
-                    () -> assertThat(admitted).isFalse());
+            assertThat(admitted).isFalse();
         }
     }
 

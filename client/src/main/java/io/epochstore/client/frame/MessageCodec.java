@@ -2,6 +2,7 @@ package io.epochstore.client.frame;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.protocol.frame.FrameFormat;
 import io.epochstore.protocol.frame.FrameType;
@@ -98,7 +99,9 @@ public record MessageCodec<Q, R>(
             int errorBytes = records.readIntLE();
             response.addReplies(errorBytes == 0 ? reply : reply.setError(readError(body, errorBytes)));
         }
-        return response.build();
+        return response.addAllReceipts(
+                        readTrailer(body, AppendResponse.parser()).getReceiptsList())
+                .build();
     }
 
     private static SubscribeResponse decodeEvents(ByteBuf body) {
@@ -120,11 +123,25 @@ public record MessageCodec<Q, R>(
                             ? event.setEndOfSegment(event.getLength() == 0)
                             : event.setError(readError(body, errorBytes)));
         }
-        if (totalLength != body.readableBytes()) {
+        if (totalLength > body.readableBytes()) {
             throw FrameFormat.createViolation(
                     "the event lengths total " + totalLength + " bytes, but the payload has " + body.readableBytes());
         }
-        return response.setPayload(toByteString(body)).build();
+        ByteString payload = toByteString(body, (int) totalLength);
+        return response.setPayload(payload)
+                .addAllReceipts(readTrailer(body.skipBytes(payload.size()), SubscribeResponse.parser())
+                        .getReceiptsList())
+                .build();
+    }
+
+    /** Parses the rest of {@code body}, which has the fields that the records cannot express. */
+    private static <T> T readTrailer(ByteBuf body, Parser<T> parser) {
+        try {
+            return parser.parseFrom(body.nioBuffer());
+        } catch (InvalidProtocolBufferException malformed) {
+            throw FrameFormat.createViolation(
+                    "malformed trailer of " + body.readableBytes() + " bytes: " + malformed.getMessage());
+        }
     }
 
     private static ByteBuf readRecords(ByteBuf body, int recordBytes) {
@@ -140,9 +157,9 @@ public record MessageCodec<Q, R>(
     }
 
     /** A body that the call has assembled owns its array. Any other is a slice of a socket's buffer. */
-    private static ByteString toByteString(ByteBuf body) {
+    private static ByteString toByteString(ByteBuf body, int length) {
         return body instanceof UnpooledHeapByteBuf
-                ? UnsafeByteOperations.unsafeWrap(body.array(), body.readerIndex(), body.readableBytes())
-                : ByteString.copyFrom(body.nioBuffer());
+                ? UnsafeByteOperations.unsafeWrap(body.array(), body.readerIndex(), length)
+                : ByteString.copyFrom(body.nioBuffer(body.readerIndex(), length));
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.core.api;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -45,6 +46,17 @@ public interface Container extends SegmentStore {
     CompletableFuture<Termination> getTermination();
 
     ContainerStatus getStatus();
+
+    /** Returns a receipt of everything that this instance has acknowledged or returned, unless it has never served. */
+    Optional<CommitReceipt> getReceipt();
+
+    /**
+     * Checks that the container has the commits of {@code receipts}, and fails with {@link ErrorCode#COMMIT_LOST} otherwise. The
+     * result is false if the store did not answer in time, so that the caller must keep them for a later check.
+     *
+     * @param forMutation whether a damaged container answers as it does for a mutation
+     */
+    CompletableFuture<Boolean> verifyReceipts(List<CommitReceipt> receipts, boolean forMutation);
 
     /** Moves everything committed before this call from the log into chunks and tables. */
     CompletableFuture<Void> checkpointNow();

@@ -1,5 +1,6 @@
 package io.epochstore.core.api;
 
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,11 @@ public record TakeoverHint(
 
     public boolean isEvidence() {
         return attemptId != null;
+    }
+
+    public Optional<CommitReceipt> toReceipt() {
+        return Optional.ofNullable(attemptId)
+                .map(id -> new CommitReceipt(epoch, CommitReceipt.toClaimId(id), logOffset));
     }
 
     public boolean hasSameClaim(TakeoverHint other) {

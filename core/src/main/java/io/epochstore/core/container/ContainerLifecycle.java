@@ -3,6 +3,7 @@ package io.epochstore.core.container;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import io.epochstore.core.api.CommitReceipt;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
@@ -148,7 +149,12 @@ final class ContainerLifecycle {
 
     /** Runs {@code start} on the executor once the container serves, or {@code fail} if it will not. */
     void submitRequest(Consumer<EpochOwner> start, Consumer<ContainerException> fail) {
-        executor.execute(() -> dispatch(new Request(RequestKind.QUERY, start, fail)));
+        submitRequest(/* forMutation= */ false, start, fail);
+    }
+
+    void submitRequest(boolean forMutation, Consumer<EpochOwner> start, Consumer<ContainerException> fail) {
+        RequestKind kind = forMutation ? RequestKind.MUTATION : RequestKind.QUERY;
+        executor.execute(() -> dispatch(new Request(kind, start, fail)));
     }
 
     /** Runs {@code action} on the executor with the current owner, if any. It is neither queued nor refused. */
@@ -216,7 +222,7 @@ final class ContainerLifecycle {
         return new ContainerStatus(
                 containerId,
                 state,
-                current == null ? lastPosition : current.getPosition(),
+                getPosition(),
                 phase == Phase.RENEWING || (current != null && current.isCommitPending()),
                 current != null
                         && current.isCheckpointOverdue(node.appendMemory().getBudget()),
@@ -232,6 +238,16 @@ final class ContainerLifecycle {
     @Nullable
     Lineage getLineage() {
         return lineage;
+    }
+
+    TakeoverHint getPosition() {
+        EpochOwner current = owner;
+        return current == null ? lastPosition : current.getPosition();
+    }
+
+    boolean isKnownValid(CommitReceipt receipt) {
+        EpochOwner current = owner;
+        return current != null && current.isKnownValid(receipt);
     }
 
     /** Applies to every retention pass that starts after this call, in any epoch. */

@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.api.CommitReceipt;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
@@ -63,6 +64,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
     private final SegmentQueries queries;
     private final SegmentReaders readers;
     private final OwnershipConfirmer confirmer;
+    private final ReceiptVerifier receipts;
     private final TailRegistry tails;
     private final VersionSet versions;
     private final Publisher publisher;
@@ -119,6 +121,7 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 this);
         commands = new CommandProcessor(context, config.commit(), state, nameVersions, node.rowCacheBudget(), log);
         queries = new SegmentQueries(context, state, confirmer, readers);
+        receipts = new ReceiptVerifier(context, () -> getPosition().toReceipt().orElseThrow());
         tails = new TailRegistry(context, state, confirmer, readers);
         publisher = new Publisher(
                 context,
@@ -176,6 +179,17 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
 
     <T> CompletableFuture<T> startQuery(Function<SegmentQueries, T> query) {
         return context.translateFailures(context.getScheduler().fork("query", () -> query.apply(queries)));
+    }
+
+    CompletableFuture<Boolean> verifyReceipts(List<CommitReceipt> presented) {
+        return presented.stream().allMatch(receipts::isKnownValid)
+                ? CompletableFuture.completedFuture(true)
+                : startQuery(_ -> receipts.verifyReceipts(presented));
+    }
+
+    /** Thread-safe. */
+    boolean isKnownValid(CommitReceipt receipt) {
+        return receipts.isKnownValid(receipt);
     }
 
     CompletableFuture<Void> startMaintenance(Consumer<BackgroundWork> action) {

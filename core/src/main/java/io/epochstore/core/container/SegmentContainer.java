@@ -6,6 +6,7 @@ import io.epochstore.core.api.AppendResults;
 import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.AttributeScan;
 import io.epochstore.core.api.AttributeUpdate;
+import io.epochstore.core.api.CommitReceipt;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ContainerStatus;
@@ -234,6 +235,24 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     @Override
     public ContainerStatus getStatus() {
         return lifecycle.getStatus();
+    }
+
+    @Override
+    public Optional<CommitReceipt> getReceipt() {
+        return lifecycle.getPosition().toReceipt();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> verifyReceipts(List<CommitReceipt> receipts, boolean forMutation) {
+        if (receipts.stream().allMatch(lifecycle::isKnownValid)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        var result = new CompletableFuture<Boolean>();
+        lifecycle.submitRequest(
+                forMutation,
+                owner -> startAttempt(owner, current -> current.verifyReceipts(receipts), result),
+                result::completeExceptionally);
+        return result;
     }
 
     @Override

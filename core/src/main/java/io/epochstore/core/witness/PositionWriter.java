@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.witness.WitnessStore.Register;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
@@ -61,6 +62,8 @@ final class PositionWriter {
     private boolean fallbackLogged;
     private long batchCount;
     private long fallbackCount;
+    private long commitCount;
+    private long waitNanos;
 
     PositionWriter(WitnessStore store, Environment environment) {
         this.store = store;
@@ -83,6 +86,8 @@ final class PositionWriter {
     /** See {@link ContainerWitness#recordPosition}. */
     CompletableFuture<Void> recordPosition(int containerId, long restoreCount, TakeoverHint position) {
         var result = new CompletableFuture<Void>();
+        long startNanos = environment.clock().nanoTime();
+        Futures.addListener(result, () -> recordWait(environment.clock().nanoTime() - startNanos));
         runLocked(completions -> {
             OwnedPosition owned = getOwnedPosition(containerId);
             owned.requestWrite(restoreCount, position, result, completions);
@@ -101,7 +106,12 @@ final class PositionWriter {
     }
 
     synchronized WitnessStatus getStatus() {
-        return new WitnessStatus(batchCount, fallbackCount);
+        return new WitnessStatus(batchCount, fallbackCount, commitCount, waitNanos);
+    }
+
+    private synchronized void recordWait(long nanos) {
+        commitCount++;
+        waitNanos += nanos;
     }
 
     private OwnedPosition getOwnedPosition(int containerId) {

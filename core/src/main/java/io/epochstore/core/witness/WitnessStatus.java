@@ -5,5 +5,7 @@ package io.epochstore.core.witness;
  *
  * @param batchCount the answered writes of positions
  * @param fallbackCount the commits that were acknowledged before the witness had recorded them
+ * @param commitCount the commits that have asked the witness
+ * @param waitNanos the total time for which they have waited
  */
-public record WitnessStatus(long batchCount, long fallbackCount) {}
+public record WitnessStatus(long batchCount, long fallbackCount, long commitCount, long waitNanos) {}

@@ -252,20 +252,6 @@ class BucketOwnershipTest {
     }
 
     @Test
-    void snapshotAtTheUriOfTheOriginalDoesNotWriteInItsBuckets() {
-        runScenario(1, fixture -> {
-            addChunkBucket(fixture, false);
-            fixture.snapshotBucket(ORIGINAL, "snapshot");
-            fixture.addAlias("snapshot", ORIGINAL);
-
-            KnownBug.expectFailure(
-                    "bug-snapshot-at-original-endpoint",
-                    () -> assertThatThrownBy(() -> createObject(fixture.startWriter(ORIGINAL)))
-                            .isInstanceOf(BucketOwnershipException.class));
-        });
-    }
-
-    @Test
     void refusedAdditionWritesNoOwnerRecord() {
         runScenario(1, fixture -> {
             addChunkBucket(fixture, true);

@@ -1,10 +1,14 @@
 package io.epochstore.server.identity;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.StoreSession;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +21,7 @@ import java.util.function.Consumer;
  * an added bucket is the only one in which the nodes of the original see such a request. One task at a time calls the methods.
  */
 final class AddedBucketArbiters {
-    /** A bucket that is down must not keep a cluster from starting. */
+    /** A bucket that stops answering must not keep a cluster from starting. */
     private static final Duration ACQUISITION_TIMEOUT = EnsembleRecords.REQUEST_TIMEOUT.multipliedBy(3);
 
     private static final Duration ACQUISITION_POLL_INTERVAL = Duration.ofMillis(250);
@@ -34,21 +38,41 @@ final class AddedBucketArbiters {
 
     /** Throws {@link IdentityConflictException} if a node of another ensemble refuses a request in any bucket. Blocks. */
     void acquireBuckets() {
-        List<CompletableFuture<Void>> acquisitions = startSteps(arbiter -> {
+        Map<Integer, CompletableFuture<Void>> acquisitions = startSteps(arbiter -> {
             while (!arbiter.tryAcquireBucket()) {
                 context.getScheduler().sleep(ACQUISITION_POLL_INTERVAL);
             }
         });
-        context.getScheduler()
-                .awaitCompletion(
-                        CompletableFuture.allOf(acquisitions.toArray(CompletableFuture<?>[]::new)),
-                        ACQUISITION_TIMEOUT);
-        for (CompletableFuture<Void> acquisition : acquisitions) {
+        // A bucket that is down adds nothing to the time for which the request for the store must wait anyway.
+        var _ = awaitAll(acquisitions.values(), EnsembleRecords.REQUEST_TIMEOUT);
+        var _ = awaitAll(
+                Maps.filterKeys(
+                                acquisitions,
+                                index -> requireNonNull(arbiters.get(index)).hasRequested())
+                        .values(),
+                ACQUISITION_TIMEOUT.minus(EnsembleRecords.REQUEST_TIMEOUT));
+        for (CompletableFuture<Void> acquisition : acquisitions.values()) {
             if (acquisition.state() == Future.State.FAILED
                     && acquisition.exceptionNow() instanceof IdentityConflictException conflict) {
                 throw conflict;
             }
         }
+    }
+
+    private boolean awaitAll(Collection<CompletableFuture<Void>> futures, Duration timeout) {
+        return context.getScheduler()
+                .awaitCompletion(CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)), timeout);
+    }
+
+    static boolean hasAddedBuckets(BucketRecord buckets) {
+        return !listAddedBuckets(buckets).isEmpty();
+    }
+
+    private static List<Integer> listAddedBuckets(BucketRecord buckets) {
+        return buckets.listInUse().stream()
+                .filter(index ->
+                        index >= buckets.formatBucketCount() && buckets.getState(index) == BucketRecord.State.ACTIVE)
+                .toList();
     }
 
     /** Starts to refuse the requests of other ensembles. Does not block; the next call repeats a step that has failed. */
@@ -58,22 +82,16 @@ final class AddedBucketArbiters {
         });
     }
 
-    /** Returns a step for each active bucket, which is the previous one if that still runs. */
-    private List<CompletableFuture<Void>> startSteps(Consumer<EnsembleArbiter> step) {
-        BucketRecord buckets = context.directory().getRecord();
-        return buckets.listInUse().stream()
-                .filter(index ->
-                        index >= buckets.formatBucketCount() && buckets.getState(index) == BucketRecord.State.ACTIVE)
-                .map(index -> {
-                    EnsembleArbiter arbiter = arbiters.computeIfAbsent(index, this::createArbiter);
-                    return steps.compute(
-                            index,
-                            (_, previous) -> previous == null || previous.isDone()
-                                    ? context.getScheduler()
-                                            .forkAction("identity-added-bucket", () -> step.accept(arbiter))
-                                    : previous);
-                })
-                .toList();
+    /** Returns a step for each active bucket's index, which is the previous one if that still runs. */
+    private Map<Integer, CompletableFuture<Void>> startSteps(Consumer<EnsembleArbiter> step) {
+        return Maps.toMap(listAddedBuckets(context.directory().getRecord()), index -> {
+            EnsembleArbiter arbiter = arbiters.computeIfAbsent(index, this::createArbiter);
+            return steps.compute(
+                    index,
+                    (_, previous) -> previous == null || previous.isDone()
+                            ? context.getScheduler().forkAction("identity-added-bucket", () -> step.accept(arbiter))
+                            : previous);
+        });
     }
 
     private EnsembleArbiter createArbiter(int index) {

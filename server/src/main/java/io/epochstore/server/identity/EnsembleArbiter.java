@@ -48,7 +48,7 @@ final class EnsembleArbiter {
     private @Nullable EnsembleRecord latest;
 
     private long latestReadNanos;
-    private boolean requested;
+    private volatile boolean requested;
     private @Nullable EnsembleRecord foreignRequest;
     private long foreignRequestNanos;
 
@@ -74,6 +74,11 @@ final class EnsembleArbiter {
     /** Like {@link #tryAcquireStore}, for an added bucket, which can be in use without any record. */
     boolean tryAcquireBucket() {
         return tryAcquire(/* grantsFirstRecord= */ false, () -> {});
+    }
+
+    /** Returns whether this ensemble's request has been read from the store. Thread-safe. */
+    boolean hasRequested() {
+        return requested;
     }
 
     private boolean tryAcquire(boolean grantsFirstRecord, Runnable whileRequested) {

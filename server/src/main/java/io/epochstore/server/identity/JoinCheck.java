@@ -99,7 +99,9 @@ final class JoinCheck {
             return false;
         }
         StoreIdentity.Builder identity = copyCheck.verifyStore(view).setFounder(context.self());
-        if (!view.assignment().hasStoreIdentity()) {
+        // A copy of ZooKeeper's data has the id of its original, whose nodes may be writing in the same added buckets.
+        if (!view.assignment().hasStoreIdentity()
+                || AddedBucketArbiters.hasAddedBuckets(context.directory().getRecord())) {
             identity.setEnsembleId(context.environment().random().nextLong());
         }
         Assignment.Builder next = view.assignment().toBuilder().setStoreIdentity(identity);

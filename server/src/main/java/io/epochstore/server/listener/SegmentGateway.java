@@ -40,6 +40,7 @@ public final class SegmentGateway {
                     .put(RoutingServiceGrpc.getWatchRoutesMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(RoutingServiceGrpc.getReportUnusableNodeMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(SegmentServiceGrpc.getPingMethod().getFullMethodName(), Permission.DESCRIBE)
+                    .put(SegmentServiceGrpc.getVerifyReceiptsMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(HealthGrpc.getWatchMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(ServerReflectionGrpc.getServerReflectionInfoMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(SegmentServiceGrpc.getGetSegmentInfoMethod().getFullMethodName(), Permission.DESCRIBE)
@@ -144,5 +145,11 @@ public final class SegmentGateway {
         Permission clusterPermission =
                 Objects.requireNonNullElse(CLUSTER_PERMISSIONS.get(methodName), Permission.ADMINISTER);
         return caller.hasClusterPermission(clusterPermission) ? Optional.of(NameScope.ALL) : Optional.empty();
+    }
+
+    /** Returns whether {@code method} of the segment service changes a segment or a writer. */
+    public static boolean isMutation(MethodDescriptor<?, ?> method) {
+        Permission permission = SEGMENT_PERMISSIONS.get(method.getFullMethodName());
+        return permission == Permission.WRITE || permission == Permission.ADMINISTER;
     }
 }

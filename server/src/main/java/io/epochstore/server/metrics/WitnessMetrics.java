@@ -2,8 +2,10 @@ package io.epochstore.server.metrics;
 
 import io.epochstore.core.witness.NodeWitness;
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.FunctionTimer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.concurrent.TimeUnit;
 
 /** The meters of a node's witness. */
 public record WitnessMetrics(NodeWitness witness) implements MeterBinder {
@@ -20,6 +22,14 @@ public record WitnessMetrics(NodeWitness witness) implements MeterBinder {
                         witness,
                         source -> source.getStatus().fallbackCount())
                 .description("Commits that were acknowledged before ZooKeeper had recorded their position")
+                .register(registry);
+        FunctionTimer.builder(
+                        "epochstore.witness.wait",
+                        witness,
+                        source -> source.getStatus().commitCount(),
+                        source -> source.getStatus().waitNanos(),
+                        TimeUnit.NANOSECONDS)
+                .description("The time that the witness adds to a commit")
                 .register(registry);
     }
 }

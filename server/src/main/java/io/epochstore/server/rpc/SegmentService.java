@@ -39,6 +39,8 @@ import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SetRetentionRequest;
 import io.epochstore.protocol.v1.TruncateSegmentRequest;
 import io.epochstore.protocol.v1.UpdateAttributesRequest;
+import io.epochstore.protocol.v1.VerifyReceiptsRequest;
+import io.epochstore.protocol.v1.VerifyReceiptsResponse;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.listener.CallControl;
@@ -251,6 +253,16 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     @Override
     public void openWriter(OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
         OpenWriterCall.startCall(router.restrictToCaller(), request, responses);
+    }
+
+    @Override
+    public void verifyReceipts(VerifyReceiptsRequest request, StreamObserver<VerifyReceiptsResponse> responses) {
+        serveUnaryCall(
+                request.getContainerId(),
+                _ -> CompletableFuture.completedFuture(VerifyReceiptsResponse.getDefaultInstance()),
+                Function.identity(),
+                error -> VerifyReceiptsResponse.newBuilder().setError(error).build(),
+                responses);
     }
 
     @Override

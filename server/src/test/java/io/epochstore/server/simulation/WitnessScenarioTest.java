@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.SegmentWriter;
+import io.epochstore.client.Subscription;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.protocol.Routing;
@@ -14,18 +15,22 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.SealSegmentRequest;
 import io.epochstore.protocol.v1.SegmentResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.SimulatedZooKeeper.Snapshot;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -82,6 +87,30 @@ class WitnessScenarioTest {
                     .isInstanceOfSatisfying(
                             RequestRefusedException.class,
                             refusal -> assertThat(refusal.getReason()).isEqualTo(expectedReason));
+        }
+
+        /** All nodes crash, ZooKeeper loses its data, and the store its last log chunk. */
+        void loseTailAndWitness() {
+            SimulatedCluster cluster = run.getCluster();
+            List<Cancellable> crashes =
+                    cluster.getNodeHosts().stream().map(run::crashNode).toList();
+            cluster.getZooKeeper().stopServer();
+            getObjects().remove(findLastLogSlot().format());
+            cluster.getZooKeeper().startServer(Snapshot.EMPTY);
+            crashes.forEach(Cancellable::cancel);
+        }
+
+        EpochstoreClient connectClient() {
+            return scheduler.await(
+                    run.getWorkload().connectClient(run.getWorkload().getOperatorEndpoint()));
+        }
+
+        /** Appends {@code text} by a client that has no receipt. */
+        void appendByNewClient(String text) {
+            EpochstoreClient other = connectClient();
+            SegmentWriter otherWriter = scheduler.await(other.openWriter(segmentId));
+            scheduler.await(otherWriter.append(text.getBytes(UTF_8)));
+            other.abort();
         }
 
         /** Crashes the owner and removes its last log chunk, which must stop the container until it is put back. */
@@ -173,6 +202,64 @@ class WitnessScenarioTest {
 
             assertThat(response.resultNow().getError().getReason())
                     .isIn(ErrorReason.OUTCOME_UNKNOWN, ErrorReason.NOT_OWNER);
+        });
+    }
+
+    @Test
+    void receiptsRefuseEachClientThatHasSeenALostAppend() {
+        runScenario(0, scenario -> {
+            Scheduler scheduler = scenario.scheduler();
+            EpochstoreClient earlyReader = scenario.connectClient();
+            EpochstoreClient reader = scenario.connectClient();
+            scenario.append("a");
+            scheduler.await(earlyReader.read(scenario.segmentId(), 0, 10));
+            scenario.append("b");
+            scheduler.await(reader.read(scenario.segmentId(), 0, 10));
+
+            scenario.loseTailAndWitness();
+            scenario.appendByNewClient("XY");
+
+            scenario.assertRefused(ErrorReason.COMMIT_LOST, reader.read(scenario.segmentId(), 2, 10));
+            scenario.assertRefused(ErrorReason.COMMIT_LOST, scenario.client().getSegmentInfo("witnessed"));
+            scenario.assertRefused(ErrorReason.COMMIT_LOST, scenario.client().openWriter(scenario.segmentId()));
+            assertThat(scheduler
+                            .await(earlyReader.read(scenario.segmentId(), 0, 10))
+                            .toStringUtf8())
+                    .isEqualTo("aXY");
+        });
+    }
+
+    @Test
+    void subscriptionDoesNotContinueAfterALostAppend() {
+        runScenario(0, scenario -> {
+            List<String> received = new ArrayList<>();
+            Subscription subscription = scenario.connectClient()
+                    .subscribe(scenario.segmentId(), 0, (_, data) -> received.add(data.toStringUtf8()), Runnable::run);
+            scenario.scheduler().sleep(Duration.ofSeconds(1));
+            scenario.append("a");
+            scenario.scheduler().sleep(Duration.ofMillis(50));
+
+            scenario.loseTailAndWitness();
+            scenario.appendByNewClient("XY");
+
+            scenario.assertRefused(ErrorReason.COMMIT_LOST, subscription.getCompletion());
+            assertThat(received).containsExactly("a");
+        });
+    }
+
+    /** Its own appends are intact, so the writer's sequence shows no loss. */
+    @Test
+    void writerStopsSoonAfterItsClientHasSeenALostAppend() {
+        runScenario(0, scenario -> {
+            scenario.append("a");
+            scenario.appendByNewClient("b");
+            assertThat(scenario.readLength()).isEqualTo(2);
+
+            scenario.loseTailAndWitness();
+            scenario.append("c");
+            scenario.scheduler().sleep(Duration.ofSeconds(1));
+
+            scenario.assertRefused(ErrorReason.COMMIT_LOST, scenario.writer().append(new byte[1]));
         });
     }
 }

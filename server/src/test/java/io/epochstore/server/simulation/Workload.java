@@ -54,6 +54,10 @@ final class Workload {
         return endpoints;
     }
 
+    Endpoint getOperatorEndpoint() {
+        return operatorEndpoint;
+    }
+
     List<String> getClientHosts() {
         return endpoints.stream().map(Endpoint::host).toList();
     }

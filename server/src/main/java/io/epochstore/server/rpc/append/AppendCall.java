@@ -3,6 +3,7 @@ package io.epochstore.server.rpc.append;
 import io.epochstore.protocol.v1.AppendReply;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.Receipt;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.listener.CallControl;
@@ -72,8 +73,8 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
         responses.runWhenReady(responses::requestNext);
     }
 
-    private void sendResponse(List<BatchReplies> batches) {
-        AppendResponse.Builder response = AppendResponse.newBuilder();
+    private void sendResponse(List<BatchReplies> batches, List<Receipt> receipts) {
+        AppendResponse.Builder response = AppendResponse.newBuilder().addAllReceipts(receipts);
         for (BatchReplies batch : batches) {
             for (int index = 0; index < batch.getCount(); index++) {
                 AppendReply.Builder reply =

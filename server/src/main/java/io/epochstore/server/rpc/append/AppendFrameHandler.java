@@ -1,7 +1,9 @@
 package io.epochstore.server.rpc.append;
 
 import io.epochstore.protocol.frame.FrameFormat;
+import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.Receipt;
 import io.epochstore.server.listener.FrameCall;
 import io.epochstore.server.listener.FrameMethod;
 import io.netty.buffer.ByteBuf;
@@ -30,7 +32,7 @@ final class AppendFrameHandler implements FrameMethod.Handler {
         stream.close();
     }
 
-    private void sendResponse(List<BatchReplies> batches) {
+    private void sendResponse(List<BatchReplies> batches, List<Receipt> receipts) {
         var errors = new ByteArrayOutputStream(0);
         int count = 0;
         for (BatchReplies batch : batches) {
@@ -41,7 +43,10 @@ final class AppendFrameHandler implements FrameMethod.Handler {
                 }
             }
         }
-        ByteBuf frame = call.allocateResponse(Integer.BYTES + count * FrameFormat.REPLY_RECORD_BYTES + errors.size())
+        byte[] trailer =
+                AppendResponse.newBuilder().addAllReceipts(receipts).build().toByteArray();
+        ByteBuf frame = call.allocateResponse(
+                        Integer.BYTES + count * FrameFormat.REPLY_RECORD_BYTES + errors.size() + trailer.length)
                 .writeIntLE(count);
         for (BatchReplies batch : batches) {
             for (int index = 0; index < batch.getCount(); index++) {
@@ -51,6 +56,6 @@ final class AppendFrameHandler implements FrameMethod.Handler {
                         .writeIntLE(error == null ? 0 : error.getSerializedSize());
             }
         }
-        call.sendFrame(frame.writeBytes(errors.toByteArray()), 0);
+        call.sendFrame(frame.writeBytes(errors.toByteArray()).writeBytes(trailer), 0);
     }
 }

@@ -4,21 +4,27 @@ import com.google.common.primitives.ImmutableLongArray;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.AppendResults;
+import io.epochstore.core.api.Container;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendAnnotation;
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.Receipt;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.listener.CallAccess;
 import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.memory.AppendWindow;
 import io.epochstore.server.rpc.call.AttributeMessages;
+import io.epochstore.server.rpc.call.CallReceipts;
 import io.epochstore.server.rpc.call.RequestRouter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +40,7 @@ final class AppendStream {
     private final RequestRouter router;
     private final CallControl control;
     private final boolean forwarded;
-    private final Consumer<List<BatchReplies>> responseSender;
+    private final BiConsumer<List<BatchReplies>, List<Receipt>> responseSender;
     private final String tenant;
     private final AppendWindow.Sampler sampler;
 
@@ -43,6 +49,10 @@ final class AppendStream {
 
     @GuardedBy("this")
     private final List<BatchReplies> unsentReplies = new ArrayList<>();
+
+    /** The containers of those replies, by id. */
+    @GuardedBy("this")
+    private final Map<Integer, Container> unsentContainers = new LinkedHashMap<>();
 
     @GuardedBy("this")
     private int unsentCount;
@@ -62,7 +72,10 @@ final class AppendStream {
 
     /** {@code responseSender} gets at most {@link ProtocolLimits#MAX_BATCH_ITEMS} replies, in a list that it must not keep. */
     AppendStream(
-            AppendMethod method, CallAccess access, CallControl control, Consumer<List<BatchReplies>> responseSender) {
+            AppendMethod method,
+            CallAccess access,
+            CallControl control,
+            BiConsumer<List<BatchReplies>, List<Receipt>> responseSender) {
         this.method = method;
         this.router = method.router().restrictToScope(access.scope());
         this.control = control;
@@ -128,22 +141,28 @@ final class AppendStream {
     /** The callbacks live until the commit, so they must not reference {@code appends}. */
     private void submitBatch(int containerId, AppendColumns appends, ImmutableLongArray requestIds, long startNanos) {
         int attributedBytes = appends.getPayloadBytes() + requestIds.length() * APPEND_OVERHEAD_BYTES;
-        CompletableFuture<AppendResults> outcome;
+        Consumer<Throwable> onFailure = failure -> control.runOrAbort(() ->
+                addReplies(BatchReplies.ofError(requestIds, router.toError(containerId, failure)), attributedBytes));
+        Container container;
         try {
-            outcome = router.getContainer(containerId).append(appends);
+            container = router.getContainer(containerId);
         } catch (RequestException refusal) {
             appends.close();
-            outcome = CompletableFuture.failedFuture(refusal);
+            onFailure.accept(refusal);
+            return;
         }
         Futures.addCallback(
-                outcome,
+                container.append(appends),
                 results -> control.runOrAbort(() -> {
                     router.getMetrics().recordAppendBatch(startNanos);
                     sampler.recordCommit(startNanos);
-                    addReplies(new BatchReplies(requestIds, results, toErrors(containerId, results)), attributedBytes);
+                    synchronized (this) {
+                        addReplies(
+                                new BatchReplies(requestIds, results, toErrors(containerId, results)), attributedBytes);
+                        unsentContainers.put(containerId, container);
+                    }
                 }),
-                failure -> control.runOrAbort(() -> addReplies(
-                        BatchReplies.ofError(requestIds, router.toError(containerId, failure)), attributedBytes)));
+                onFailure);
     }
 
     /** The budget resumes other streams, so it is called without the monitor. */
@@ -173,7 +192,11 @@ final class AppendStream {
 
     private synchronized void flushReplies() {
         if (!unsentReplies.isEmpty()) {
-            responseSender.accept(unsentReplies);
+            List<Receipt> receipts = new ArrayList<>(unsentContainers.size());
+            unsentContainers.forEach(
+                    (id, container) -> CallReceipts.issueReceipt(id, container).ifPresent(receipts::add));
+            unsentContainers.clear();
+            responseSender.accept(unsentReplies, receipts);
             unansweredCount -= unsentCount;
             unsentReplies.clear();
             unsentCount = 0;

@@ -12,7 +12,9 @@ import io.epochstore.server.host.RoutingTable;
 import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.metrics.NodeMetrics;
+import io.grpc.Context;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -58,7 +60,7 @@ public final class RequestRouter {
             Consumer<ErrorDetail> onError) {
         CompletableFuture<T> result;
         try {
-            result = operation.apply(getContainer(containerId));
+            result = startAfterReceipts(containerId, operation);
         } catch (RuntimeException failure) {
             result = CompletableFuture.failedFuture(failure);
         }
@@ -67,6 +69,16 @@ public final class RequestRouter {
                 result,
                 value -> control.runOrAbort(() -> onSuccess.accept(value)),
                 failure -> control.runOrAbort(() -> onError.accept(toError(containerId, failure))));
+    }
+
+    private <T> CompletableFuture<T> startAfterReceipts(
+            int containerId, Function<Container, CompletableFuture<T>> operation) {
+        Container container = getContainer(containerId);
+        Executor inCallContext = Context.current().fixedContextExecutor(Runnable::run);
+        return CallReceipts.getCurrent()
+                .map(receipts -> receipts.verifyAgainst(containerId, container)
+                        .thenComposeAsync(_ -> operation.apply(container), inCallContext))
+                .orElseGet(() -> operation.apply(container));
     }
 
     public NodeMetrics getMetrics() {

@@ -1,6 +1,7 @@
 package io.epochstore.server.rpc.forward;
 
 import io.epochstore.protocol.CallHeaders;
+import io.epochstore.protocol.Receipts;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Member;
@@ -21,7 +22,7 @@ import java.util.function.Supplier;
 
 /**
  * Relays a call with {@link Routing#FORWARD_TO_HEADER} to the member that it names. The address comes from the assignment and
- * never from the client, and no header of the client is passed on. Thread-safe.
+ * never from the client, and no header of the client is passed on except its receipts. Thread-safe.
  */
 public final class CallForwarder {
     private final String clusterId;
@@ -64,6 +65,7 @@ public final class CallForwarder {
         var relayHeaders = new Metadata();
         relayHeaders.put(CallHeaders.CLUSTER_ID, clusterId);
         relayHeaders.put(Routing.FORWARD_TO_HEADER, targetId);
+        Receipts.copyHeader(headers, relayHeaders);
         AccessInterceptor.addDelegation(relayHeaders);
         return RelayedCall.startCall(call, channels.acquireChannel(target.get().getPeerAddress()), relayHeaders);
     }

@@ -1,6 +1,7 @@
 package io.epochstore.server.rpc.forward;
 
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.Receipts;
 import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.listener.RequestLimit;
@@ -138,13 +139,19 @@ final class RelayedCall extends ServerCall.Listener<InputStream> {
     }
 
     private final class OwnerListener extends ClientCall.Listener<byte[]> {
+        private final Metadata responseHeaders = new Metadata();
         private boolean headersSent;
+
+        @Override
+        public void onHeaders(Metadata headers) {
+            Receipts.copyHeader(headers, responseHeaders);
+        }
 
         @Override
         public void onMessage(byte[] response) {
             if (!headersSent) {
                 headersSent = true;
-                client.sendHeaders(new Metadata());
+                client.sendHeaders(responseHeaders);
             }
             // The client's call charges the response from here on.
             unreadResponses.releaseAll();

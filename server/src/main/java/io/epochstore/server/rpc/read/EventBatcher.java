@@ -2,6 +2,7 @@ package io.epochstore.server.rpc.read;
 
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.Receipt;
 import io.epochstore.protocol.v1.SubscriptionEvent;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
@@ -14,6 +15,7 @@ final class EventBatcher implements SubscriptionSink {
     private final ResponseStream<PayloadResponse> responses;
     private final List<SubscriptionEvent> events = new ArrayList<>();
     private final List<ByteBuf> payloads = new ArrayList<>();
+    private final List<Receipt> receipts = new ArrayList<>();
     private int payloadBytes;
 
     EventBatcher(ResponseStream<PayloadResponse> responses) {
@@ -28,6 +30,11 @@ final class EventBatcher implements SubscriptionSink {
                 .setSubscriptionId(subscriptionId)
                 .setOffset(offset)
                 .setLength(length));
+    }
+
+    @Override
+    public void addReceipt(Receipt receipt) {
+        receipts.add(receipt);
     }
 
     @Override
@@ -49,8 +56,9 @@ final class EventBatcher implements SubscriptionSink {
         if (events.isEmpty()) {
             return;
         }
-        var response = PayloadResponse.ofEvents(events, List.copyOf(payloads));
+        var response = PayloadResponse.ofEvents(events, receipts, List.copyOf(payloads));
         events.clear();
+        receipts.clear();
         payloads.clear();
         payloadBytes = 0;
         responses.sendResponse(response);

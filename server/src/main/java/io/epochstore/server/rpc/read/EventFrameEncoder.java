@@ -6,6 +6,8 @@ import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.frame.FrameFormat;
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.Receipt;
+import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.server.listener.FrameCall;
 import io.netty.buffer.ByteBuf;
 import java.io.ByteArrayOutputStream;
@@ -38,6 +40,13 @@ final class EventFrameEncoder implements SubscriptionSink {
             frame.sourceRanges.add(index + position).add(partBytes);
             frame.payloadBytes += partBytes;
             flushIfFull(frame);
+        }
+    }
+
+    @Override
+    public void addReceipt(Receipt receipt) {
+        if (call.acceptsChecksums()) {
+            getPendingFrame().trailer.addReceipts(receipt);
         }
     }
 
@@ -78,14 +87,19 @@ final class EventFrameEncoder implements SubscriptionSink {
     }
 
     private PendingFrame addRecord(long subscriptionId, long offset, int length, int errorBytes) {
+        PendingFrame frame = getPendingFrame();
+        if (errorBytes == 0) {
+            frame.checksum.addEvent(subscriptionId, offset, length);
+        }
+        frame.eventCount++;
+        frame.recordWords.add(subscriptionId).add(offset).add(((long) errorBytes << Integer.SIZE) | length);
+        return frame;
+    }
+
+    private PendingFrame getPendingFrame() {
         if (pending == null) {
             pending = new PendingFrame();
         }
-        if (errorBytes == 0) {
-            pending.checksum.addEvent(subscriptionId, offset, length);
-        }
-        pending.eventCount++;
-        pending.recordWords.add(subscriptionId).add(offset).add(((long) errorBytes << Integer.SIZE) | length);
         return pending;
     }
 
@@ -107,13 +121,15 @@ final class EventFrameEncoder implements SubscriptionSink {
 
         final ByteArrayOutputStream errors = new ByteArrayOutputStream(0);
         final ResponseChecksum checksum = new ResponseChecksum();
+        final SubscribeResponse.Builder trailer = SubscribeResponse.newBuilder();
         int eventCount;
         int payloadBytes;
 
         ByteBuf encode(FrameCall call) {
             int bodyBytes = Integer.BYTES + eventCount * FrameFormat.EVENT_RECORD_BYTES + errors.size() + payloadBytes;
+            byte[] trailerBytes = trailer.build().toByteArray();
             ByteBuf frame = call.acceptsChecksums()
-                    ? call.allocateResponse(2 * Integer.BYTES + bodyBytes)
+                    ? call.allocateResponse(2 * Integer.BYTES + bodyBytes + trailerBytes.length)
                             .writeIntLE(FrameFormat.CHECKSUM_MARKER)
                             .writeIntLE(0)
                     : call.allocateResponse(bodyBytes);
@@ -129,7 +145,7 @@ final class EventFrameEncoder implements SubscriptionSink {
                 checksum.addData(frame, frame.writerIndex() - payloadBytes, payloadBytes);
                 frame.setIntLE(frame.writerIndex() - bodyBytes - Integer.BYTES, checksum.getValue());
             }
-            return frame;
+            return frame.writeBytes(trailerBytes);
         }
     }
 }

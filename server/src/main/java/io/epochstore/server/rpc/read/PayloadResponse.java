@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
 import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.v1.ReadResponse;
+import io.epochstore.protocol.v1.Receipt;
 import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.SubscriptionEvent;
 import io.epochstore.server.listener.PrechargedResponse;
@@ -48,9 +49,10 @@ record PayloadResponse(MessageLite fields, int payloadFieldNumber, List<ByteBuf>
     }
 
     /** Returns a response of {@code Subscribe} with its checksum. */
-    static PayloadResponse ofEvents(List<SubscriptionEvent> events, List<ByteBuf> payload) {
+    static PayloadResponse ofEvents(List<SubscriptionEvent> events, List<Receipt> receipts, List<ByteBuf> payload) {
         SubscribeResponse fields = SubscribeResponse.newBuilder()
                 .addAllEvents(events)
+                .addAllReceipts(receipts)
                 .setCrc32C(finishChecksum(ResponseChecksum.startEvents(events), payload))
                 .build();
         return new PayloadResponse(fields, SubscribeResponse.PAYLOAD_FIELD_NUMBER, payload);

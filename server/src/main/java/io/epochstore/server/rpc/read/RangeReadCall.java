@@ -2,8 +2,8 @@ package io.epochstore.server.rpc.read;
 
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 
+import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RangeRead;
-import io.epochstore.core.api.SegmentStore;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
@@ -13,6 +13,7 @@ import io.epochstore.server.host.RequestException;
 import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;
+import io.epochstore.server.rpc.call.CallReceipts;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
@@ -20,6 +21,7 @@ import io.grpc.stub.StreamObserver;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
@@ -41,6 +43,7 @@ final class RangeReadCall {
     private final Scheduler scheduler;
     private final CallMemory memory = CallControl.getCurrent().getMemory();
     private final EvictingBudget.Account sendAccount = memory.openDeliveryAccount();
+    private final Optional<CallReceipts> receipts = CallReceipts.getCurrent();
     private final ReadRequest request;
     private final int containerId;
     private final ResponseStream<PayloadResponse> responses;
@@ -84,12 +87,13 @@ final class RangeReadCall {
     }
 
     private void sendRange() {
-        SegmentStore container = router.getContainer(containerId).withTenant(memory.getTenant());
+        Container container = router.getContainer(containerId).withTenant(memory.getTenant());
         long maxLength = request.hasMaxLength() ? request.getMaxLength() : Long.MAX_VALUE;
         if (!memory.tryChargeWork(WORK_BYTES)) {
             throw new RequestException(ErrorReason.OVERLOADED, memory.describeRefusal());
         }
         long startNanos = router.getMetrics().getNanoTime();
+        receipts.ifPresent(presented -> scheduler.await(presented.verifyAgainst(containerId, container)));
         try (RangeRead read = scheduler.await(container.openRead(request.getSegmentId(), nextOffset, maxLength))) {
             responses.addTerminationListener(read::close);
             if (nextOffset == read.getEndOffset()) {

@@ -40,6 +40,7 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest> {
     static CompletableFuture<Void> applyRequest(
             SubscribeRequest request, SubscriptionStream stream, SubscribeLimiter limiter) {
         return limiter.runRequest(request.getStartsCount() + request.getLimitsCount(), () -> {
+            stream.presentReceipts(request.getReceiptsList());
             for (SubscriptionStart start : request.getStartsList()) {
                 stream.startSubscription(
                         start.getSubscriptionId(), start.getSegmentId(), start.getOffset(), start.getLimitOffset());

@@ -1,6 +1,7 @@
 package io.epochstore.server.rpc.read;
 
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.Receipt;
 import io.netty.buffer.ByteBuf;
 
 /**
@@ -14,6 +15,9 @@ public interface SubscriptionSink {
      * what the socket does not accept at once.
      */
     void addData(long subscriptionId, long offset, ByteBuf source, int index, int length);
+
+    /** Adds a receipt that covers the data of its container from the next event until {@link #flush}. */
+    default void addReceipt(Receipt receipt) {}
 
     void addEndOfSegment(long subscriptionId, long length);
 

@@ -1,22 +1,28 @@
 package io.epochstore.server.rpc.read;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
-import io.epochstore.core.api.SegmentStore;
 import io.epochstore.core.api.TailListener;
 import io.epochstore.core.api.TailSession;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.Receipt;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.SerialExecutor;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;
+import io.epochstore.server.rpc.call.CallReceipts;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -40,22 +46,25 @@ public final class SubscriptionStream {
     private static final int ITEM_BYTES = 384;
 
     private static final int MAX_RESERVED_BYTES = 128 << 10;
+    private static final int NO_CONTAINER = -1;
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
-    private record ContainerSession(SegmentStore container, TailSession<Subscription> session) {}
+    private record ContainerSession(Container container, TailSession<Subscription> session) {}
 
     /** Compared by identity, so that late events of an earlier subscription with the same id are dropped. */
     private static final class Subscription {
         final long id;
         final int containerId;
+        final Container container;
         final TailSession<Subscription> session;
         long limitOffset;
         boolean ended;
 
-        Subscription(long id, int containerId, TailSession<Subscription> session, long limitOffset) {
+        Subscription(long id, int containerId, ContainerSession current, long limitOffset) {
             this.id = id;
             this.containerId = containerId;
-            this.session = session;
+            this.container = current.container();
+            this.session = current.session();
             this.limitOffset = limitOffset;
         }
     }
@@ -76,6 +85,17 @@ public final class SubscriptionStream {
     /** The sessions for which the current request has queued a call. */
     @GuardedBy("this")
     private final Set<TailSession<Subscription>> changedSessions = new LinkedHashSet<>();
+
+    /** The receipts of the current request, by container. */
+    @GuardedBy("this")
+    private ImmutableListMultimap<Integer, Receipt> presentedReceipts = ImmutableListMultimap.of();
+
+    @GuardedBy("this")
+    private final Map<Integer, CompletableFuture<Boolean>> receiptChecks = new HashMap<>();
+
+    /** The container of the latest receipt since the last flush, which covers all data of one commit. */
+    @GuardedBy("this")
+    private int receiptContainerId = NO_CONTAINER;
 
     /** The data that awaits the client. The rest of {@code sendAccount} is reserved. */
     @GuardedBy("this")
@@ -120,6 +140,11 @@ public final class SubscriptionStream {
         this.sink = sink;
     }
 
+    /** Makes the subscriptions of the current request start only if their containers accept {@code receipts}. */
+    synchronized void presentReceipts(List<Receipt> receipts) {
+        presentedReceipts = Multimaps.index(receipts, Receipt::getContainerId);
+    }
+
     /** Replaces any subscription {@code id}. A refusal is an event, which {@link #finishRequest} sends. */
     public synchronized void startSubscription(long id, long segmentId, long offset, long limitOffset) {
         if (closed) {
@@ -132,11 +157,30 @@ public final class SubscriptionStream {
             var subscription = new Subscription(id, containerId, getSession(containerId), limitOffset);
             subscriptions.put(id, subscription);
             changedSessions.add(subscription.session);
-            subscription.session.subscribe(subscription, segmentId, offset);
-            subscription.session.setLimit(subscription, limitOffset);
+            Futures.addCallback(
+                    receiptChecks.computeIfAbsent(
+                            containerId,
+                            _ -> subscription.container.verifyReceipts(
+                                    CallReceipts.selectReceipts(containerId, presentedReceipts.get(containerId)),
+                                    /* forMutation= */ false)),
+                    _ -> startDelivery(subscription, segmentId, offset),
+                    failure -> refuseSubscription(subscription, failure));
         } catch (RequestException failure) {
             sink.addError(id, router.toError(containerId, failure));
         }
+    }
+
+    private synchronized void startDelivery(Subscription subscription, long segmentId, long offset) {
+        if (!subscription.ended) {
+            subscription.session.subscribe(subscription, segmentId, offset);
+            subscription.session.setLimit(subscription, subscription.limitOffset);
+        }
+    }
+
+    private synchronized void refuseSubscription(Subscription subscription, Throwable failure) {
+        endSubscription(
+                subscription, () -> sink.addError(subscription.id, router.toError(subscription.containerId, failure)));
+        flush();
     }
 
     /** Ignores an unknown {@code id}, and a limit that is not higher. */
@@ -164,6 +208,8 @@ public final class SubscriptionStream {
         CompletableFuture<Void> processed = CompletableFuture.allOf(
                 changedSessions.stream().map(TailSession::whenProcessed).toArray(CompletableFuture<?>[]::new));
         changedSessions.clear();
+        presentedReceipts = ImmutableListMultimap.of();
+        receiptChecks.clear();
         flush();
         return processed;
     }
@@ -176,6 +222,7 @@ public final class SubscriptionStream {
 
     private synchronized void flush() {
         try {
+            receiptContainerId = NO_CONTAINER;
             sink.flush();
             scheduleWakeup();
             if (subscriptions.isEmpty()) {
@@ -221,14 +268,14 @@ public final class SubscriptionStream {
 
     /** The session of an earlier instance is not closed: that instance fails its subscriptions as it terminates. */
     @GuardedBy("this")
-    private TailSession<Subscription> getSession(int containerId) {
-        SegmentStore container = router.getContainer(containerId).withTenant(memory.getTenant());
+    private ContainerSession getSession(int containerId) {
+        Container container = router.getContainer(containerId).withTenant(memory.getTenant());
         ContainerSession current = sessions.get(containerId);
         if (current == null || !current.container().equals(container)) {
             current = new ContainerSession(container, container.openTailSession(listener));
             sessions.put(containerId, current);
         }
-        return current.session();
+        return current;
     }
 
     /** Ensures that {@code sendAccount} covers {@code bytes} in addition to the unsent data. */
@@ -279,6 +326,16 @@ public final class SubscriptionStream {
         if (resumePending) {
             resumePending = false;
             sessions.values().forEach(entry -> entry.session().resume());
+        }
+    }
+
+    private synchronized void endSubscription(Subscription subscription, Runnable addLastEvent) {
+        if (subscriptions.remove(subscription.id, subscription)) {
+            try {
+                addLastEvent.run();
+            } catch (RuntimeException defect) {
+                abort(defect);
+            }
         }
     }
 
@@ -336,6 +393,11 @@ public final class SubscriptionStream {
                 overflowBytes += unsentBytes >= MAX_BUFFERED_BYTES ? length : 0;
                 unsentBytes += length;
                 try {
+                    if (receiptContainerId != subscription.containerId) {
+                        receiptContainerId = subscription.containerId;
+                        CallReceipts.issueReceipt(receiptContainerId, subscription.container)
+                                .ifPresent(sink::addReceipt);
+                    }
                     sink.addData(subscription.id, offset, source, index, length);
                 } catch (RuntimeException defect) {
                     abort(defect);
@@ -359,18 +421,6 @@ public final class SubscriptionStream {
         @Override
         public void flush() {
             SubscriptionStream.this.flush();
-        }
-
-        private void endSubscription(Subscription subscription, Runnable addLastEvent) {
-            synchronized (SubscriptionStream.this) {
-                if (subscriptions.remove(subscription.id, subscription)) {
-                    try {
-                        addLastEvent.run();
-                    } catch (RuntimeException defect) {
-                        abort(defect);
-                    }
-                }
-            }
         }
     }
 }
