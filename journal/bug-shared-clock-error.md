@@ -28,6 +28,12 @@ a response that was delayed since it was written. So time that no process measur
 
 The history now outlives all processes, so it is limited to 256 periods. The smallest step moves to the end of its period, which only delays expiry.
 
+**Evidence.** On real processes, the emulator and the only node were killed, and restarted with clocks a day ahead. Bytes with a maximum age of 75 s expired
+after 20 s on version 0.2.0, and after 104 s now.
+
+**Changed checks.** The new mechanism hid two mutants. The rolling restart now deletes the records, so that only a member can supply the history, and
+`idle-node-ignores-clock` also removes the sample that precedes each record.
+
 **What remains.** The first start after format 5 has no record, and neither has a start after the loss of all four. Both also need a step that every clock shares.
 
 **Tests.** `WrongClockTest`. The mutant

@@ -24,7 +24,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A container stays closed after a lossless repair | [Fixed](bug-lossless-repair-needs-seals.md) | Unless every record that shows the checkpoint's end is lost |
 | Retention continues after an acknowledged pause | [Fixed](bug-truncation-after-pause.md) | |
 | Older resumption supersedes a retention pause | No bug in a release | It takes a pause by a build that writes only to ZooKeeper. Every release, from 0.1.0 on, merges the stored update count at its start and before each update, and then stores the pause. [A superseded pause fails](bug-truncation-after-pause.md) |
-| Two equally wrong clocks | [Partly open](bug-shared-clock-error.md) | Open for a node that starts after the step and reaches no member |
+| Two equally wrong clocks | [Fixed](bug-shared-clock-error.md) | A node that reaches no member reads the stored history |
 | A power loss of MinIO loses acknowledged appends | [Fixed](bug-minio-power-loss.md) | On ext4, unless a proxy hides MinIO |
 | A backup around a checkpoint lacks earlier appends | [Open](bug-restore-discards-epoch-silently.md) | Reproduced. No restore can detect it |
 | `repair` marks the output of a published compaction | [Fixed](bug-repair-marks-published-compaction.md) | |
@@ -39,7 +39,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A listing omits a container after a failed page | [Fixed](bug-listing-continues-after-failure.md) | |
 | `container collect` succeeds while a log bucket keeps garbage | [Fixed](bug-collect-skips-unreachable-log-bucket.md) | |
 | False statements in the documents | Documents corrected | [A rule for resends](bug-api-steps-omit-resend-rule.md), and [minor ones](bug-minor-false-statements.md). Only `--since` changed in the system |
-| Old resend with another payload succeeds | [Open](bug-expired-resend-not-compared.md) | Reproduced |
+| Old resend with another payload succeeds | [Fixed](bug-expired-resend-not-compared.md) | A digest verifies replays |
 | Refusal of a call that applied | [Fixed](bug-refusal-of-applied-call.md) | |
 | Lookup by time skips appends | [Fixed](bug-late-commit-dated-early.md) | |
 | `FindOffset` as an end bound omits records | No bug | It rounds down, as documented. An upper bound is a missing feature |

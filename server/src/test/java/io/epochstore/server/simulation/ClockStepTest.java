@@ -3,6 +3,7 @@ package io.epochstore.server.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.client.RetentionPolicy;
+import io.epochstore.core.format.layout.ClockRecords;
 import io.epochstore.protocol.Routing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,6 +71,12 @@ final class ClockStepTest {
             for (int index = 0; index < restartCount; index++) {
                 String host = hosts.get(index % hosts.size());
                 cluster.getNode(host).kill();
+                // Only a member can then supply the history.
+                cluster.getStore()
+                        .getBackingStore()
+                        .getObjects()
+                        .keySet()
+                        .removeIf(key -> key.startsWith(ClockRecords.KEY_PREFIX));
                 cluster.startNode(host, host).getEndpoint().process().setClockSkew(CLOCK_STEP);
                 run.getScheduler().sleep(restartInterval);
             }
