@@ -52,6 +52,7 @@ final class LookupPipeline {
     }
 
     /** Probes each run, newest first, and stops at the first block in memory that has {@code key}. */
+    @SuppressWarnings("ReferenceEquality") // A cursor returns the same future for all keys of a block.
     void submitKey(byte[] key) {
         while (pendingBlockCount >= MAX_PENDING_BLOCKS || pending.size() >= MAX_PENDING_LOOKUPS) {
             finishOldestLookup();

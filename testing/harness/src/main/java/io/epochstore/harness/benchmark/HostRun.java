@@ -52,6 +52,9 @@ public final class HostRun implements AutoCloseable {
                 .filter(fault -> fault.nodeIndex() == nodeIndex)
                 .toList();
         host = new NodeHost(HostFault.formatNodeId(nodeIndex), spec);
+        if (timetable.workload().zones() > 1) {
+            host.getNode().setZone("zone-" + timetable.workload().getZone(nodeIndex));
+        }
     }
 
     /** Starts the node and the schedule, and returns the node's address once it accepts requests. */

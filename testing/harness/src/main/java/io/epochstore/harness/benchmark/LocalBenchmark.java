@@ -220,9 +220,7 @@ public final class LocalBenchmark {
             measurement.trace().violations().add(ViolationKind.UNEXPECTED_EXIT, "%s", exit);
         }
         Report report = ReportMerger.mergeResults(measurement.cluster(), List.of(check.computeResult()), List.of());
-        return options.nodeOptions().isEmpty()
-                ? report
-                : report.withField("nodeOptions", String.join(" ", options.nodeOptions()));
+        return report.withNodeOptions(options.nodeOptions());
     }
 
     /** What follows the settling, while the cluster still runs. */
