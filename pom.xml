@@ -25,6 +25,7 @@
     <module>protocol</module>
     <module>client</module>
     <module>server</module>
+    <module>kafka</module>
     <module>emulator</module>
     <module>localcluster</module>
     <module>cli</module>
@@ -139,6 +140,11 @@
       </dependency>
       <dependency>
         <groupId>io.epochstore</groupId>
+        <artifactId>epochstore-kafka</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstore</groupId>
         <artifactId>epochstore-emulator</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -217,6 +223,11 @@
         <groupId>io.dropwizard.metrics</groupId>
         <artifactId>metrics-core</artifactId>
         <version>4.2.40</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.kafka</groupId>
+        <artifactId>kafka-clients</artifactId>
+        <version>4.4.0</version>
       </dependency>
       <dependency>
         <groupId>org.xerial.snappy</groupId>

@@ -71,6 +71,7 @@ final class DevCommand implements Callable<Integer> {
             cluster.startNodes();
             PrintWriter output = command.commandLine().getOut();
             output.println("nodes  " + String.join(",", cluster.getNodeAddresses()));
+            output.println("kafka  " + String.join(",", cluster.getNodeAddresses()));
             output.println("status " + fetchStatusUrl(cluster.getNodeAddresses().getFirst()));
             output.println("store  " + cluster.getStoreUri());
             output.println("logs   " + cluster.getLogDirectory());

@@ -1,0 +1,221 @@
+package io.epochstore.cli.kafka;
+
+import static io.epochstore.cli.kafka.KafkaClients.createRecord;
+import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
+import static io.epochstore.cli.kafka.RawKafkaConnection.createBatch;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstore.localcluster.ClusterSpec;
+import io.epochstore.localcluster.LocalCluster;
+import io.epochstore.localcluster.LocalNode;
+import io.epochstore.localcluster.StoreSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Kafka clients on real processes with the latency of S3, while nodes fail. */
+@Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class KafkaFailoverTest {
+    /** A Kafka client leaves a paused leader only after this timeout, which is 30 s by default. */
+    private static final int REQUEST_TIMEOUT_MILLIS = Integer.getInteger("kafka.requestTimeoutMillis", 3000);
+
+    private static LocalCluster cluster;
+    private static KafkaClients clients;
+
+    @TempDir
+    private static Path directory;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = LocalCluster.start(ClusterSpec.of(directory, new StoreSpec.Emulated("s3-standard", false), 3, 6));
+        clients = new KafkaClients(String.join(",", cluster.getNodeAddresses()));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        List<String> unexpectedExits = cluster.describeUnexpectedExits();
+        cluster.close();
+        assertThat(unexpectedExits).isEmpty();
+    }
+
+    @Test
+    void eachRecordArrivesOnceAndInOrderThroughKillAndPause() throws Exception {
+        List<TopicPartition> partitions = clients.createTopic("failover", 12, Map.of());
+        String topic = partitions.getFirst().topic();
+        Path kcatOutput = directory.resolve("kcat.out");
+        String socketTimeout = "socket.timeout.ms=" + REQUEST_TIMEOUT_MILLIS;
+        Process kcatProducer = clients.startKcat(
+                ProcessBuilder.Redirect.DISCARD,
+                "-P",
+                "-E",
+                "-t",
+                topic,
+                "-X",
+                "enable.idempotence=true",
+                "-X",
+                socketTimeout);
+        Process kcatConsumer = clients.startKcat(
+                ProcessBuilder.Redirect.to(kcatOutput.toFile()),
+                "-C",
+                "-E",
+                "-u",
+                "-t",
+                topic,
+                "-o",
+                "beginning",
+                "-f",
+                "%p %o %s\\n",
+                "-X",
+                socketTimeout);
+        Map<String, Object> settings = Map.of("request.timeout.ms", REQUEST_TIMEOUT_MILLIS);
+        try (var producer = clients.createProducer(settings);
+                var consumer = clients.createConsumer(partitions, settings);
+                ExecutorService faultThread = Executors.newSingleThreadExecutor()) {
+            var acknowledgements = new AtomicReferenceArray<Long>(new Long[partitions.size()]);
+            var sentCount = new AtomicLong();
+            Future<?> faults = faultThread.submit(() -> {
+                injectFaults(() -> waitForProgress(acknowledgements, sentCount.get()));
+                return null;
+            });
+            List<Future<RecordMetadata>> results = new ArrayList<>();
+            List<ConsumerRecord<String, String>> received = new ArrayList<>();
+            try (var kcatInput = kcatProducer.outputWriter(UTF_8)) {
+                while (!faults.isDone()) {
+                    long index = sentCount.getAndIncrement();
+                    TopicPartition partition = partitions.get((int) (index % partitions.size()));
+                    results.add(producer.send(
+                            createRecord(partition, "java " + index),
+                            (_, _) -> acknowledgements.set(partition.partition(), index)));
+                    kcatInput.write("kcat " + index + "\n");
+                    kcatInput.flush();
+                    consumer.poll(Duration.ofMillis(1)).forEach(received::add);
+                }
+            }
+            faults.get();
+            assertThat(kcatProducer.waitFor())
+                    .as("exit code of the kcat producer")
+                    .isZero();
+            received.addAll(pollRecords(consumer, 2 * results.size() - received.size()));
+
+            List<String> lines = received.stream()
+                    .map(record -> record.partition() + " " + record.offset() + " " + record.value())
+                    .toList();
+            assertExactlyOnceAndOrdered(received, results.size());
+            Set<String> distinctLines = Set.copyOf(lines);
+            for (int index = 0; index < results.size(); index++) {
+                RecordMetadata result = results.get(index).get();
+                assertThat(distinctLines.contains(result.partition() + " " + result.offset() + " java " + index))
+                        .as("record %d is at %s", index, result)
+                        .isTrue();
+            }
+            assertThat(consumer.endOffsets(partitions).values().stream()
+                            .mapToLong(Long::longValue)
+                            .sum())
+                    .isEqualTo(lines.size());
+            while (Files.readAllLines(kcatOutput).size() < lines.size()) {
+                Thread.sleep(100);
+            }
+            assertThat(Files.readAllLines(kcatOutput).stream().sorted().toList())
+                    .isEqualTo(lines.stream().sorted().toList());
+        } finally {
+            kcatProducer.destroyForcibly();
+            kcatConsumer.destroyForcibly();
+        }
+    }
+
+    @Test
+    void retryIsRecognizedAfterAllNodesAreKilled() throws Exception {
+        TopicPartition partition = clients.createTopic("restart", 1, Map.of()).getFirst();
+        try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
+            assertThat(connection.produceBatch(partition, createBatch(5, 0, 0, "a", "b")))
+                    .isEqualTo("0");
+            assertThat(connection.produceBatch(partition, createBatch(5, 0, 2, "c")))
+                    .isEqualTo("2");
+        }
+        cluster.killNodes();
+        cluster.startNodes();
+
+        assertThat(produceAtLeader(partition, createBatch(5, 0, 2, "c"))).isEqualTo("2");
+        assertThat(produceAtLeader(partition, createBatch(5, 0, 0, "a", "b"))).isEqualTo("0");
+        assertThat(produceAtLeader(partition, createBatch(5, 0, 3, "d"))).isEqualTo("3");
+        assertThat(produceAtLeader(partition, createBatch(6, 0, 1, "e"))).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+    }
+
+    /** Follows a partition that is still moving. */
+    private static String produceAtLeader(TopicPartition partition, MemoryRecords batch) throws IOException {
+        while (true) {
+            try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
+                String result = connection.produceBatch(partition, batch);
+                if (!Set.of("NOT_LEADER_OR_FOLLOWER", "REQUEST_TIMED_OUT").contains(result)) {
+                    return result;
+                }
+            }
+        }
+    }
+
+    /** Every fault lasts until each partition has acknowledged a record that was sent after it began. */
+    private static void injectFaults(Runnable waitForProgress) {
+        List<LocalNode> nodes = cluster.getNodes();
+        waitForProgress.run();
+        nodes.get(0).kill();
+        waitForProgress.run();
+        nodes.get(0).start();
+        nodes.get(1).pause();
+        waitForProgress.run();
+        nodes.get(1).resume();
+        waitForProgress.run();
+        nodes.get(2).stop();
+        waitForProgress.run();
+        nodes.get(2).start();
+    }
+
+    private static void waitForProgress(AtomicReferenceArray<Long> acknowledgements, long minIndex) {
+        while (IntStream.range(0, acknowledgements.length())
+                .mapToObj(acknowledgements::get)
+                .anyMatch(index -> index == null || index < minIndex + 100)) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+        }
+    }
+
+    private static void assertExactlyOnceAndOrdered(
+            List<ConsumerRecord<String, String>> records, int countPerProducer) {
+        Map<Integer, Long> nextOffsets = new HashMap<>();
+        Map<String, Long> lastIndexes = new HashMap<>();
+        for (ConsumerRecord<String, String> record : records) {
+            assertThat(record.offset()).isEqualTo(nextOffsets.merge(record.partition(), 1L, Long::sum) - 1);
+            List<String> fields = Splitter.on(' ').splitToList(record.value());
+            long index = Long.parseLong(fields.getLast());
+            Long previousIndex = lastIndexes.put(fields.getFirst() + record.partition(), index);
+            assertThat(index)
+                    .isGreaterThan(previousIndex == null ? -1 : previousIndex)
+                    .isLessThan(countPerProducer);
+        }
+        assertThat(records).hasSize(2 * countPerProducer);
+        assertThat(records.stream().map(ConsumerRecord::value).distinct().count())
+                .isEqualTo(2L * countPerProducer);
+    }
+}

@@ -1,0 +1,281 @@
+package io.epochstore.cli.kafka;
+
+import static io.epochstore.cli.kafka.KafkaClients.createRecord;
+import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
+import static io.epochstore.cli.kafka.RawKafkaConnection.createBatch;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.io.Resources;
+import com.google.common.net.HostAndPort;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.RetentionPolicy;
+import io.epochstore.client.SegmentInfo;
+import io.epochstore.localcluster.ClusterSpec;
+import io.epochstore.localcluster.LocalCluster;
+import io.epochstore.localcluster.StoreSpec;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a node does differently from a Kafka broker, and how topics map to segments. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class KafkaNodeTest {
+    private static final Duration COMMIT_INTERVAL = Duration.ofMillis(200);
+
+    private static LocalCluster cluster;
+    private static EpochstoreClient segments;
+    private static KafkaClients clients;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) {
+        cluster =
+                LocalCluster.startWithoutNodes(ClusterSpec.of(directory, new StoreSpec.Emulated("none", false), 1, 2));
+        cluster.setNodeOptions(List.of("--commit-interval", COMMIT_INTERVAL.toMillis() + "ms"));
+        cluster.startNodes();
+        segments = EpochstoreClient.connect(cluster.getNodeAddresses().getFirst());
+        clients = new KafkaClients(cluster.getNodeAddresses().getFirst());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        segments.abort();
+        List<String> unexpectedExits = cluster.describeUnexpectedExits();
+        cluster.close();
+        assertThat(unexpectedExits).isEmpty();
+    }
+
+    /** One commit for each request would take 50 commit intervals. */
+    @Test
+    void requestsOfOneConnectionShareCommits() throws Exception {
+        TopicPartition partition = clients.createTopic("overlap", 1, Map.of()).getFirst();
+        try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
+            assertThat(connection.produceBatch(partition, createBatch(1, 0, 0, "first")))
+                    .isEqualTo("0");
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            for (int sequence = 1; sequence <= 50; sequence++) {
+                connection.sendProduce(partition, createBatch(1, 0, sequence, "value"));
+            }
+            for (int sequence = 1; sequence <= 50; sequence++) {
+                assertThat(connection.receiveProduceResult()).isEqualTo(Integer.toString(sequence));
+            }
+            assertThat(stopwatch.elapsed()).isLessThan(COMMIT_INTERVAL.multipliedBy(25));
+        }
+    }
+
+    @Test
+    void retentionRemovesWholeBatchesAndKeepsProducerSequences() throws Exception {
+        TopicPartition partition = clients.createTopic("retention", 1, Map.of("retention.bytes", "300000"))
+                .getFirst();
+        String value = "x".repeat(20_000);
+        try (var connection = RawKafkaConnection.connectToLeader(clients, partition);
+                var consumer = clients.createConsumer(List.of(partition), Map.of("fetch.max.wait.ms", 10))) {
+            assertThat(connection.produceBatch(partition, createBatch(1, 0, 0, "a", "b", "c")))
+                    .isEqualTo("0");
+            for (int batch = 0; batch < 12; batch++) {
+                assertThat(connection.produceBatch(partition, createBatch(2, 0, 3 * batch, value, value, value)))
+                        .isEqualTo(Integer.toString(3 + 3 * batch));
+            }
+            long startOffset;
+            while ((startOffset = consumer.beginningOffsets(List.of(partition)).get(partition)) == 0) {
+                Thread.sleep(200);
+            }
+
+            assertThat(startOffset % 3).isZero();
+            consumer.seekToBeginning(List.of(partition));
+            List<ConsumerRecord<String, String>> records = pollRecords(consumer, 15);
+            assertThat(records.getFirst().offset()).isGreaterThanOrEqualTo(startOffset);
+            assertThat(records.getLast().offset()).isEqualTo(38);
+            assertThat(consumer.offsetsForTimes(Map.of(partition, 0L))
+                            .get(partition)
+                            .offset())
+                    .isGreaterThanOrEqualTo(startOffset);
+            for (long truncatedOffset : List.of(0L, startOffset - 1)) {
+                consumer.seek(partition, truncatedOffset);
+                assertThatThrownBy(() -> pollRecords(consumer, 1))
+                        .isInstanceOf(org.apache.kafka.clients.consumer.OffsetOutOfRangeException.class);
+            }
+            assertThat(connection.produceBatch(partition, createBatch(1, 0, 0, "a", "b", "c")))
+                    .isEqualTo("0");
+        }
+    }
+
+    @Test
+    void settingsAndDeletionReachTheSegments() throws Exception {
+        String topic = clients.createTopic("segments", 3, Map.of("retention.ms", "60000", "cleanup.policy", "compact"))
+                .getFirst()
+                .topic();
+        assertThat(listSegments(topic))
+                .hasSize(3)
+                .allMatch(segment -> segment.retention().equals(RetentionPolicy.KEEP_ALL));
+        try (Admin admin = clients.createAdmin()) {
+            var change = new AlterConfigOp(new ConfigEntry("cleanup.policy", null), AlterConfigOp.OpType.DELETE);
+            admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+                    .all()
+                    .get();
+            admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(4)))
+                    .all()
+                    .get();
+            assertThat(listSegments(topic))
+                    .hasSize(4)
+                    .allMatch(segment -> segment.retention().maxAgeMillis() == 60_000);
+
+            admin.deleteTopics(List.of(topic)).all().get();
+            assertThat(listSegments(topic)).isEmpty();
+        }
+    }
+
+    @Test
+    void concurrentCreationsLeaveOneTopic() throws Exception {
+        List<Admin> admins = Stream.generate(clients::createAdmin).limit(4).toList();
+        List<CompletableFuture<Boolean>> results = admins.stream()
+                .map(admin -> admin.createTopics(List.of(new NewTopic("contended", 2, (short) 3)))
+                        .all()
+                        .toCompletionStage()
+                        .handle((_, failure) -> failure == null)
+                        .toCompletableFuture())
+                .toList();
+
+        assertThat(results).map(CompletableFuture::join).containsOnlyOnce(true);
+        assertThat(listSegments("contended")).hasSize(2);
+        admins.forEach(Admin::close);
+    }
+
+    @Test
+    void partitionRefusesBatchesAfterANativeAppend() throws Exception {
+        TopicPartition partition = clients.createTopic("native", 1, Map.of()).getFirst();
+        try (var producer = clients.createProducer(Map.of());
+                var consumer = clients.createConsumer(List.of(partition), Map.of())) {
+            producer.send(createRecord(partition, "first")).get();
+            segments.openWriter(listSegments(partition.topic()).getFirst().segmentId())
+                    .join()
+                    .append(new byte[100])
+                    .join();
+
+            assertThatThrownBy(producer.send(createRecord(partition, "second"))::get)
+                    .cause()
+                    .isInstanceOf(PolicyViolationException.class);
+            assertThat(pollRecords(consumer, 1))
+                    .extracting(ConsumerRecord::value)
+                    .containsExactly("first");
+        }
+    }
+
+    @Test
+    void refusesTransactionsAndConsumerGroupsAtOnce() throws Exception {
+        List<TopicPartition> partitions = clients.createTopic("refusals", 1, Map.of());
+        try (var producer = clients.createProducer(Map.of("transactional.id", "id"));
+                var consumer =
+                        clients.createConsumer(partitions, Map.of("group.id", "group", "enable.auto.commit", false))) {
+            assertThatThrownBy(producer::initTransactions).isInstanceOf(TransactionalIdAuthorizationException.class);
+            assertThatThrownBy(() -> consumer.committed(Set.copyOf(partitions)))
+                    .isInstanceOf(UnsupportedVersionException.class);
+        }
+    }
+
+    /** A node that has run out of heap exits, which the end of the test class detects. */
+    @Test
+    void malformedAndOversizedRequestsEndOnlyTheirConnections() throws Exception {
+        TopicPartition partition = clients.createTopic("malformed", 1, Map.of()).getFirst();
+        HostAndPort address = HostAndPort.fromString(cluster.getNodeAddresses().getFirst());
+        var random = new Random(1);
+        for (int round = 0; round < 1000; round++) {
+            try (var connection = new RawKafkaConnection(new Socket(address.getHost(), address.getPort()))) {
+                ApiKeys api = List.of(
+                                ApiKeys.FETCH,
+                                ApiKeys.LIST_OFFSETS,
+                                ApiKeys.CREATE_PARTITIONS,
+                                ApiKeys.DESCRIBE_CONFIGS,
+                                ApiKeys.SASL_AUTHENTICATE)
+                        .get(round % 5);
+                byte[] request = Arrays.copyOf(
+                        connection.encodeRequest(
+                                api.messageType.newRequest(), (short) (api.oldestVersion() + random.nextInt(3))),
+                        200);
+                ByteBuffer.wrap(request).putInt(request.length - Integer.BYTES);
+                random.ints(6, 12, 60).forEach(index -> request[index] = (byte) random.nextInt());
+                connection.sendBytes(request);
+            }
+        }
+        var manyTopics = new MetadataRequestData()
+                .setAllowAutoTopicCreation(false)
+                .setTopics(Collections.nCopies(3_000_000, new MetadataRequestData.MetadataRequestTopic().setName("")));
+        for (boolean statesExcessiveSize : List.of(false, true)) {
+            try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
+                connection.sendBytes(
+                        statesExcessiveSize
+                                ? ByteBuffer.allocate(12)
+                                        .putInt(18 << 20)
+                                        .putShort(ApiKeys.PRODUCE.id)
+                                        .putShort((short) 9)
+                                        .array()
+                                : connection.encodeRequest(manyTopics, (short) 4));
+                assertThat(connection.isClosedByPeer()).isTrue();
+            }
+        }
+        try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
+            assertThat(connection.produceBatch(partition, createBatch(1, 0, 0, "value")))
+                    .isEqualTo("0");
+        }
+    }
+
+    /** Every other test has closed its connections, some of them in the middle of a request. */
+    @AfterEach
+    void waitUntilBudgetsAreReleased() throws Exception {
+        URI metricsUri = URI.create(segments.getAdmin()
+                        .getNodeStatus(cluster.getNodeAddresses().getFirst())
+                        .join()
+                        .getStatusUrl())
+                .resolve("/metrics");
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (true) {
+            List<String> charges = Resources.readLines(metricsUri.toURL(), UTF_8).stream()
+                    .filter(line ->
+                            line.matches("epochstore_client_memory_used_bytes.*(requests|responses|deliveries).*"))
+                    .toList();
+            assertThat(charges).hasSize(3);
+            if (charges.stream().allMatch(line -> line.endsWith(" 0.0"))) {
+                return;
+            }
+            assertThat(stopwatch.elapsed())
+                    .as("time until %s are released", charges)
+                    .isLessThan(Duration.ofSeconds(90));
+            Thread.sleep(100);
+        }
+    }
+
+    private static List<SegmentInfo> listSegments(String topic) {
+        return segments.listSegments("kafka/" + topic + "/").toList();
+    }
+}

@@ -1,0 +1,175 @@
+package io.epochstore.cli.kafka;
+
+import static io.epochstore.cli.kafka.KafkaClients.createRecord;
+import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.hash.Hashing;
+import com.google.common.net.HostAndPort;
+import io.epochstore.localcluster.ClusterCredentials;
+import io.epochstore.localcluster.ClusterSpec;
+import io.epochstore.localcluster.LocalCluster;
+import io.epochstore.localcluster.StoreSpec;
+import io.epochstore.server.security.TlsIdentity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Future;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Kafka clients on nodes that require TLS and authentication. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class KafkaSecurityTest {
+    private static final String TOKEN = UUID.randomUUID().toString();
+
+    private static ClusterCredentials credentials;
+    private static LocalCluster cluster;
+    private static KafkaClients operator;
+    private static TopicPartition granted;
+    private static TopicPartition secret;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        credentials = new ClusterCredentials(directory, 2);
+        Files.writeString(
+                credentials.getNodeConfigFile(), """
+                token-digest: [reader %s]
+                grant: [admin admin, operator admin kafka/, writer write kafka/trucks, reader read kafka/trucks]
+                """.formatted(Hashing.sha256().hashString(TOKEN, UTF_8)));
+        cluster = LocalCluster.start(ClusterSpec.of(directory, new StoreSpec.Emulated("none", false), 2, 4)
+                .withCredentials(Optional.of(credentials)));
+        operator = createCertificateClients("operator");
+        granted = operator.createTopic("trucks", 1, Map.of()).getFirst();
+        secret = operator.createTopic("secret", 1, Map.of()).getFirst();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void grantsDecideEachTopic() throws Exception {
+        KafkaClients writer = createCertificateClients("writer");
+        KafkaClients reader = createTokenClients("reader", TOKEN);
+        try (var producer = writer.createProducer(Map.of());
+                var consumer = reader.createConsumer(List.of(granted), Map.of());
+                Admin admin = writer.createAdmin()) {
+            producer.send(createRecord(granted, "value")).get();
+            assertThat(pollRecords(consumer, 1).getFirst().value()).isEqualTo("value");
+
+            assertDenial(producer.send(createRecord(secret, "value")));
+            assertThatThrownBy(() -> consumer.endOffsets(List.of(secret)))
+                    .isInstanceOf(TopicAuthorizationException.class);
+            assertThat(admin.listTopics().names().get()).containsExactly(granted.topic());
+            assertDenial(admin.deleteTopics(List.of(granted.topic())).all());
+            assertDenial(admin.createTopics(List.of(new NewTopic("other", 1, (short) 1)))
+                    .all());
+        }
+        try (var consumer = writer.createConsumer(List.of(granted), Map.of());
+                var producer = reader.createProducer(Map.of("enable.idempotence", false))) {
+            consumer.seek(granted, 0);
+            assertThatThrownBy(() -> pollRecords(consumer, 1)).isInstanceOf(TopicAuthorizationException.class);
+            assertDenial(producer.send(createRecord(granted, "value")));
+        }
+        assertThat(reader.runKcat(
+                        List.of(),
+                        "-C",
+                        "-e",
+                        "-t",
+                        granted.topic(),
+                        "-X",
+                        "security.protocol=SASL_SSL",
+                        "-X",
+                        "sasl.mechanism=PLAIN",
+                        "-X",
+                        "sasl.username=reader",
+                        "-X",
+                        "sasl.password=" + TOKEN,
+                        "-X",
+                        "ssl.ca.location=" + credentials.getAuthorityFile()))
+                .containsExactly("value");
+    }
+
+    @Test
+    void wrongTokenOrUserNameIsRefused() {
+        for (KafkaClients clients :
+                List.of(createTokenClients("reader", "wrong"), createTokenClients("operator", TOKEN))) {
+            try (Admin admin = clients.createAdmin()) {
+                assertThatThrownBy(admin.listTopics().names()::get)
+                        .cause()
+                        .isInstanceOf(SaslAuthenticationException.class);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestWithoutCredentialsEndsItsConnection(boolean usesTls) throws Exception {
+        HostAndPort address = HostAndPort.fromString(cluster.getNodeAddresses().getFirst());
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(
+                null,
+                TlsIdentity.load(credentials.issueIdentity("unused"), credentials.getAuthorityFile())
+                        .getAuthorities()
+                        .getTrustManagers(),
+                null);
+        SocketFactory sockets = usesTls ? tls.getSocketFactory() : SocketFactory.getDefault();
+        try (var connection = new RawKafkaConnection(sockets.createSocket(address.getHost(), address.getPort()))) {
+            connection.sendProduce(secret, RawKafkaConnection.createBatch(1, 0, 0, "value"));
+            assertThat(connection.isClosedByPeer()).isTrue();
+        }
+        try (var consumer = operator.createConsumer(List.of(secret), Map.of())) {
+            assertThat(consumer.endOffsets(List.of(secret))).containsValue(0L);
+        }
+    }
+
+    private static KafkaClients createCertificateClients(String principal) throws IOException {
+        return createClients(Map.of(
+                "security.protocol", "SSL",
+                "ssl.keystore.type", "PEM",
+                "ssl.keystore.location", credentials.issueIdentity(principal).toString()));
+    }
+
+    private static KafkaClients createTokenClients(String principal, String token) {
+        return createClients(Map.of(
+                "security.protocol",
+                "SASL_SSL",
+                "sasl.mechanism",
+                "PLAIN",
+                "sasl.jaas.config",
+                "org.apache.kafka.common.security.plain.PlainLoginModule required username='%s' password='%s';"
+                        .formatted(principal, token)));
+    }
+
+    private static KafkaClients createClients(Map<String, Object> authentication) {
+        Map<String, Object> settings = new HashMap<>(authentication);
+        settings.put("ssl.truststore.type", "PEM");
+        settings.put("ssl.truststore.location", credentials.getAuthorityFile().toString());
+        return new KafkaClients(String.join(",", cluster.getNodeAddresses()), settings);
+    }
+
+    private static void assertDenial(Future<?> result) {
+        assertThatThrownBy(result::get).cause().isInstanceOf(TopicAuthorizationException.class);
+    }
+}

@@ -1,0 +1,126 @@
+package io.epochstore.cli.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.RequestUtils;
+
+/** Sends the requests that no client would, such as a retry of an acknowledged batch. */
+final class RawKafkaConnection implements AutoCloseable {
+    private static final short PRODUCE_VERSION = 9;
+
+    private final Socket socket;
+    private int nextCorrelationId;
+
+    RawKafkaConnection(Socket socket) {
+        this.socket = socket;
+    }
+
+    static RawKafkaConnection connectToLeader(KafkaClients clients, TopicPartition partition) throws IOException {
+        try (var consumer = clients.createConsumer(List.of(partition), Map.of())) {
+            // A new leader answers only after its takeover.
+            var _ = consumer.endOffsets(List.of(partition));
+            Node leader = consumer.partitionsFor(partition.topic()).stream()
+                    .filter(info -> info.partition() == partition.partition())
+                    .findFirst()
+                    .orElseThrow()
+                    .leader();
+            return new RawKafkaConnection(new Socket(leader.host(), leader.port()));
+        }
+    }
+
+    static MemoryRecords createBatch(long producerId, int epoch, int baseSequence, String... values) {
+        return MemoryRecords.withIdempotentRecords(
+                Compression.NONE,
+                producerId,
+                (short) epoch,
+                baseSequence,
+                Arrays.stream(values)
+                        .map(value -> new SimpleRecord(System.currentTimeMillis(), value.getBytes(UTF_8)))
+                        .toArray(SimpleRecord[]::new));
+    }
+
+    /** Returns the base offset, or the name of the error. */
+    String produceBatch(TopicPartition partition, MemoryRecords batch) throws IOException {
+        sendProduce(partition, batch);
+        return receiveProduceResult();
+    }
+
+    void sendProduce(TopicPartition partition, MemoryRecords batch) throws IOException {
+        ProduceRequestData request =
+                new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+        request.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(partition.topic())
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
+                                .setIndex(partition.partition())
+                                .setRecords(batch))));
+        sendBytes(encodeRequest(request, PRODUCE_VERSION));
+    }
+
+    String receiveProduceResult() throws IOException {
+        var input = new DataInputStream(socket.getInputStream());
+        var reader = new ByteBufferAccessor(ByteBuffer.wrap(input.readNBytes(input.readInt())));
+        var _ = new ResponseHeaderData(reader, ApiKeys.PRODUCE.responseHeaderVersion(PRODUCE_VERSION));
+        var answer = new ProduceResponseData(reader, PRODUCE_VERSION)
+                .responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .getFirst();
+        return answer.errorCode() == 0
+                ? Long.toString(answer.baseOffset())
+                : Errors.forCode(answer.errorCode()).name();
+    }
+
+    byte[] encodeRequest(ApiMessage body, short version) {
+        RequestHeaderData header = new RequestHeaderData()
+                .setRequestApiKey(body.apiKey())
+                .setRequestApiVersion(version)
+                .setCorrelationId(nextCorrelationId++)
+                .setClientId("test");
+        ByteBuffer bytes = RequestUtils.serialize(
+                header, ApiKeys.forId(body.apiKey()).requestHeaderVersion(version), body, version);
+        return ByteBuffer.allocate(Integer.BYTES + bytes.remaining())
+                .putInt(bytes.remaining())
+                .put(bytes)
+                .array();
+    }
+
+    void sendBytes(byte[] bytes) throws IOException {
+        socket.getOutputStream().write(bytes);
+    }
+
+    /** Waits for a response or for the end of the connection, and returns whether it was the end. */
+    boolean isClosedByPeer() {
+        try {
+            return socket.getInputStream().read() < 0;
+        } catch (IOException _) {
+            return true;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

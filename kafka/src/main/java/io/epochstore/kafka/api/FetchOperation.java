@@ -1,0 +1,252 @@
+package io.epochstore.kafka.api;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.kafka.partition.Partition;
+import io.epochstore.kafka.partition.PartitionReader;
+import io.epochstore.kafka.partition.PartitionTail;
+import io.epochstore.kafka.wire.Request;
+import io.epochstore.runtime.Futures;
+import io.epochstore.server.security.Permission;
+import io.grpc.Deadline;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+
+/** One {@code Fetch}: it waits for enough records, and then reads its partitions in parallel. It blocks; single use. */
+final class FetchOperation {
+    /** Only a single batch can make a response larger. */
+    private static final int MAX_RESPONSE_BYTES = 16 << 20;
+
+    private static final Duration MAX_WAIT = Duration.ofMinutes(1);
+
+    /** Extends the wait while a partition's state loads. A fetch that does not wait would otherwise miss existing records. */
+    private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Leaves time for the response before a client's default request timeout of 30 s. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
+
+    private final BrokerContext context;
+    private final Request request;
+    private final FetchRequestData body;
+    private final List<Item> items = new ArrayList<>();
+    private volatile boolean hasErrors;
+
+    /** Ends the current wait. */
+    private volatile CompletableFuture<Void> wakeUp = new CompletableFuture<>();
+
+    private final Runnable waker = () -> wakeUp.complete(null);
+
+    /** One partition of the request. */
+    private static final class Item {
+        final String topicName;
+        final FetchPartition query;
+        final Partition partition;
+        final PartitionData answer;
+        Partition.@Nullable State state;
+        int maxBytes;
+
+        @Nullable
+        CompletableFuture<Partition.State> load;
+
+        /** Whether the pending load of the state is linearizable. */
+        boolean confirming;
+
+        Item(String topicName, FetchPartition query, Partition partition, PartitionData answer) {
+            this.topicName = topicName;
+            this.query = query;
+            this.partition = partition;
+            this.answer = answer;
+        }
+
+        /** Returns an upper bound on the size of the records from the fetch offset on. */
+        long estimateAvailableBytes() {
+            if (state == null
+                    || answer.errorCode() != 0
+                    || query.fetchOffset() >= state.tail().endOffset()) {
+                return 0;
+            }
+            return state.tail().endPosition()
+                    - partition.findCachedPosition(query.fetchOffset()).orElse(0);
+        }
+    }
+
+    FetchOperation(BrokerContext context, Request request) {
+        this.context = context;
+        this.request = request;
+        this.body = request.parseBody(FetchRequestData::new);
+    }
+
+    /** The response has the session id 0, which tells the client to name all its partitions in each request. */
+    FetchResponseData run() {
+        var response = new FetchResponseData();
+        if (body.sessionEpoch() > 0) {
+            return response.setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
+        }
+        Deadline waitDeadline =
+                Deadline.after(Math.clamp(body.maxWaitMs(), 0, MAX_WAIT.toMillis()), TimeUnit.MILLISECONDS);
+        resolvePartitions(response);
+        waitForRecords(waitDeadline);
+        if (!request.getDisconnection().isDone()) {
+            readRecords();
+        }
+        return response;
+    }
+
+    private void resolvePartitions(FetchResponseData response) {
+        var resolver = new TopicResolver(
+                context,
+                request,
+                Permission.READ,
+                TopicResolver.findMaxPartitionIndexes(
+                        body.topics(),
+                        FetchTopic::topic,
+                        topic -> topic.partitions().stream().mapToInt(FetchPartition::partition)));
+        for (FetchTopic topic : body.topics()) {
+            FetchableTopicResponse topicResponse = new FetchableTopicResponse().setTopic(topic.topic());
+            response.responses().add(topicResponse);
+            for (FetchPartition query : topic.partitions()) {
+                PartitionData answer = new PartitionData()
+                        .setPartitionIndex(query.partition())
+                        .setHighWatermark(-1)
+                        .setRecords(MemoryRecords.EMPTY);
+                topicResponse.partitions().add(answer);
+                try {
+                    items.add(new Item(
+                            topic.topic(), query, resolver.getPartition(topic.topic(), query.partition()), answer));
+                } catch (RuntimeException failure) {
+                    setError(topic.topic(), answer, failure);
+                }
+            }
+        }
+    }
+
+    /** A partition whose state is still loading counts as empty, so that a takeover of one container delays no other. */
+    private void waitForRecords(Deadline deadline) {
+        Futures.addListener(request.getDisconnection(), waker);
+        items.forEach(item -> item.partition.addWaiter(waker));
+        try {
+            boolean waits;
+            do {
+                wakeUp = new CompletableFuture<>();
+                items.forEach(this::updateState);
+                waits = !hasErrors && !request.getDisconnection().isDone() && needsMoreRecords();
+            } while (waits && awaitChange(deadline));
+        } finally {
+            items.forEach(item -> item.partition.removeWaiter(waker));
+        }
+    }
+
+    private boolean needsMoreRecords() {
+        long availableBytes =
+                items.stream().mapToLong(Item::estimateAvailableBytes).sum();
+        return availableBytes < body.minBytes() || (availableBytes == 0 && isLoading());
+    }
+
+    private boolean isLoading() {
+        return items.stream().anyMatch(item -> item.load != null);
+    }
+
+    /** Returns false at the deadline. */
+    private boolean awaitChange(Deadline deadline) {
+        Duration timeout = Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS))
+                .plus(isLoading() ? LOAD_TIMEOUT : Duration.ZERO);
+        return timeout.isPositive() && context.environment().scheduler().awaitCompletion(wakeUp, timeout);
+    }
+
+    /** Only a linearizable read that began after the request proves that an offset is beyond the end. */
+    private void updateState(Item item) {
+        long offset = item.query.fetchOffset();
+        CompletableFuture<Partition.State> load =
+                item.load != null ? item.load : startLoad(item, item.partition.getRecentState());
+        if (!load.isDone()) {
+            return;
+        }
+        if (!item.confirming
+                && load.state() == Future.State.SUCCESS
+                && offset > load.resultNow().tail().endOffset()) {
+            item.confirming = true;
+            item.load = startLoad(item, item.partition.readState());
+            updateState(item);
+            return;
+        }
+        item.load = null;
+        try {
+            Partition.State state = Futures.getCompleted(load);
+            PartitionTail tail = state.tail();
+            if (offset < 0 || offset > tail.endOffset()) {
+                throw new OffsetOutOfRangeException(
+                        "offset " + offset + " is outside the range 0 to " + tail.endOffset());
+            }
+            if (offset == tail.endOffset()) {
+                item.partition.cachePosition(offset, tail.endPosition());
+            }
+            item.state = state;
+            item.confirming = false;
+            item.answer.setHighWatermark(tail.endOffset()).setLastStableOffset(tail.endOffset());
+        } catch (RuntimeException failure) {
+            setError(item.topicName, item.answer, failure);
+        }
+    }
+
+    private CompletableFuture<Partition.State> startLoad(Item item, CompletableFuture<Partition.State> load) {
+        item.load = load;
+        if (!load.isDone()) {
+            Futures.addListener(load, waker);
+        }
+        return load;
+    }
+
+    /** The first partition that has records may exceed the limits by one batch, so that a consumer always makes progress. */
+    private void readRecords() {
+        long remainingBytes = Math.clamp(body.maxBytes(), 0, MAX_RESPONSE_BYTES);
+        List<Item> selected = new ArrayList<>();
+        for (Item item : items) {
+            long availableBytes = item.estimateAvailableBytes();
+            if (availableBytes > 0 && (selected.isEmpty() || remainingBytes > 0)) {
+                item.maxBytes =
+                        Math.clamp(item.query.partitionMaxBytes(), 0, (int) Math.min(availableBytes, remainingBytes));
+                remainingBytes -= item.maxBytes;
+                selected.add(item);
+            }
+        }
+        Deadline deadline = BrokerContext.createDeadline(READ_TIMEOUT);
+        context.mapInParallel(request, selected, item -> {
+            try {
+                PartitionReader reader = context.openReader(request, item.partition, deadline);
+                ByteBuf batches = reader.readBatches(
+                        requireNonNull(item.state),
+                        item.query.fetchOffset(),
+                        item.maxBytes,
+                        item.equals(selected.getFirst()));
+                request.addReleaseAction(() -> reader.memory().releaseBuffer(batches));
+                return item.answer.setRecords(
+                        MemoryRecords.readableRecords(batches.nioBuffer().slice()));
+            } catch (RuntimeException failure) {
+                return setError(item.topicName, item.answer, failure);
+            }
+        });
+    }
+
+    @CanIgnoreReturnValue
+    private PartitionData setError(String topicName, PartitionData answer, RuntimeException failure) {
+        hasErrors = true;
+        return answer.setErrorCode(
+                context.mapPartitionFailure(request, topicName, failure).error().code());
+    }
+}

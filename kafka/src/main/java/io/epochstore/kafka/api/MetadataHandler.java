@@ -1,0 +1,185 @@
+package io.epochstore.kafka.api;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.epochstore.kafka.topic.ClusterMap;
+import io.epochstore.kafka.topic.Topic;
+import io.epochstore.kafka.topic.TopicCache;
+import io.epochstore.kafka.topic.TopicCatalog;
+import io.epochstore.kafka.topic.TopicConfig;
+import io.epochstore.kafka.wire.ProtocolViolationException;
+import io.epochstore.kafka.wire.Request;
+import io.epochstore.server.host.RequestException;
+import io.epochstore.server.security.Permission;
+import io.grpc.Deadline;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@code Metadata} and {@code DescribeCluster}. It blocks. */
+record MetadataHandler(BrokerContext context) {
+    // The heap sizes of the parts of a response.
+    private static final int TOPIC_BYTES = 1024;
+    private static final int PARTITION_BYTES = 128;
+
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(20);
+    private static final byte BROKER_ENDPOINT_TYPE = 1;
+
+    /** A topic of the response, whose leaders are added last, so that they are as recent as possible. */
+    private record Item(
+            MetadataResponseTopic answer, @Nullable Topic topic) {}
+
+    MetadataResponseData describeTopics(Request request) {
+        MetadataRequestData body = request.parseBody(MetadataRequestData::new);
+        boolean listsAll = body.topics() == null || (body.topics().isEmpty() && request.getVersion() == 0);
+        List<Item> items = listsAll ? listTopics(request) : findTopics(request, body);
+        Map<String, ClusterMap.Broker> brokers = context.cluster().listBrokers();
+        MetadataResponseData response = new MetadataResponseData()
+                .setClusterId(context.clusterId())
+                .setControllerId(context.cluster().selectControllerId(brokers));
+        brokers.values()
+                .forEach(broker -> response.brokers()
+                        .add(new MetadataResponseData.MetadataResponseBroker()
+                                .setNodeId(broker.id())
+                                .setHost(broker.host())
+                                .setPort(broker.port())));
+        for (Item item : items) {
+            if (item.topic() != null) {
+                addPartitions(request, item.topic(), brokers, item.answer());
+            }
+            response.topics().add(item.answer());
+        }
+        return response;
+    }
+
+    DescribeClusterResponseData describeCluster(Request request) {
+        var response = new DescribeClusterResponseData();
+        if (request.parseBody(DescribeClusterRequestData::new).endpointType() != BROKER_ENDPOINT_TYPE) {
+            return response.setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code());
+        }
+        Map<String, ClusterMap.Broker> brokers = context.cluster().listBrokers();
+        brokers.values()
+                .forEach(broker -> response.brokers()
+                        .add(new DescribeClusterResponseData.DescribeClusterBroker()
+                                .setBrokerId(broker.id())
+                                .setHost(broker.host())
+                                .setPort(broker.port())));
+        return response.setClusterId(context.clusterId())
+                .setControllerId(context.cluster().selectControllerId(brokers));
+    }
+
+    /** The response has no error code for a listing, and an incomplete one would look like deletions, so a failure ends the connection. */
+    private List<Item> listTopics(Request request) {
+        List<Item> items = new ArrayList<>();
+        try {
+            context.catalog().forEachTopic(BrokerContext.createDeadline(CATALOG_TIMEOUT), topic -> {
+                if (request.hasPermission(Permission.DESCRIBE, Topic.getGrantPrefix(topic.name()))) {
+                    request.chargeHeap(TOPIC_BYTES);
+                    items.add(createItem(topic));
+                }
+            });
+        } catch (RequestException refusal) {
+            throw new ProtocolViolationException("cannot list the topics: " + refusal.getMessage());
+        }
+        return items;
+    }
+
+    private List<Item> findTopics(Request request, MetadataRequestData body) {
+        Map<Boolean, List<MetadataRequestTopic>> queriesByHasName = body.topics().stream()
+                .distinct()
+                .collect(Collectors.partitioningBy(
+                        query -> query.name() != null && query.topicId().equals(Uuid.ZERO_UUID)));
+        Deadline deadline = BrokerContext.createDeadline(TopicCache.LOOKUP_TIMEOUT);
+        List<Item> items = new ArrayList<>(context.mapInParallel(
+                request,
+                requireNonNull(queriesByHasName.get(true)),
+                query -> findTopic(request, query.name(), body.allowAutoTopicCreation(), deadline)));
+        List<MetadataRequestTopic> queriesById = requireNonNull(queriesByHasName.get(false));
+        if (!queriesById.isEmpty()) {
+            Map<Uuid, Item> itemsById =
+                    Maps.uniqueIndex(listTopics(request), item -> item.answer().topicId());
+            for (Uuid id : queriesById.stream()
+                    .map(MetadataRequestTopic::topicId)
+                    .distinct()
+                    .toList()) {
+                MetadataResponseTopic unknown = new MetadataResponseTopic()
+                        .setName(request.getVersion() < 12 ? "" : null)
+                        .setTopicId(id)
+                        .setErrorCode(Errors.UNKNOWN_TOPIC_ID.code());
+                items.add(itemsById.getOrDefault(id, new Item(unknown, null)));
+            }
+        }
+        return items;
+    }
+
+    private Item findTopic(Request request, String name, boolean mayCreate, Deadline deadline) {
+        try {
+            context.checkAccess(request, Permission.DESCRIBE, name);
+            return createItem(context.topics()
+                    .findLatest(name, deadline)
+                    .or(() -> mayCreate && request.hasPermission(Permission.WRITE, Topic.getGrantPrefix(name))
+                            ? createTopic(name, deadline)
+                            : Optional.empty())
+                    .orElseThrow(() -> TopicCatalog.newUnknownTopic(name)));
+        } catch (RuntimeException failure) {
+            Errors error = context.errors().mapFailure(request, failure).error();
+            boolean isAnswer = error == Errors.UNKNOWN_TOPIC_OR_PARTITION
+                    ? failure instanceof ApiException
+                    : !(error.exception() instanceof RetriableException);
+            return new Item(
+                    new MetadataResponseTopic()
+                            .setName(name)
+                            .setErrorCode((isAnswer ? error : Errors.LEADER_NOT_AVAILABLE).code()),
+                    null);
+        }
+    }
+
+    private Optional<Topic> createTopic(String name, Deadline deadline) {
+        try {
+            return Optional.of(context.catalog()
+                    .createTopic(name, TopicAdminHandler.DEFAULT_PARTITION_COUNT, TopicConfig.DEFAULT, deadline));
+        } catch (TopicExistsException _) {
+            return context.catalog().findTopic(name, deadline);
+        }
+    }
+
+    private static Item createItem(Topic topic) {
+        return new Item(new MetadataResponseTopic().setName(topic.name()).setTopicId(topic.getId()), topic);
+    }
+
+    /** A partition has no leader epoch: its records are never truncated by a change of the leader, so clients need not validate offsets. */
+    private void addPartitions(
+            Request request, Topic topic, Map<String, ClusterMap.Broker> brokers, MetadataResponseTopic answer) {
+        request.chargeHeap((long) topic.partitionCount() * PARTITION_BYTES);
+        for (int index = 0; index < topic.partitionCount(); index++) {
+            List<Integer> replicas =
+                    context.cluster().findOwnerId(topic.getSegmentName(index)).map(brokers::get).stream()
+                            .map(ClusterMap.Broker::id)
+                            .toList();
+            answer.partitions()
+                    .add(new MetadataResponsePartition()
+                            .setPartitionIndex(index)
+                            .setErrorCode((replicas.isEmpty() ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code())
+                            .setLeaderId(replicas.isEmpty() ? -1 : replicas.getFirst())
+                            .setReplicaNodes(replicas)
+                            .setIsrNodes(replicas));
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.epochstore.kafka.api;
+
+import io.epochstore.kafka.batch.BatchValidator;
+import io.epochstore.kafka.batch.BatchView;
+import io.epochstore.kafka.partition.AppendReceipt;
+import io.epochstore.kafka.partition.Partition;
+import io.epochstore.kafka.topic.TopicConfig;
+import io.epochstore.kafka.wire.ProtocolViolationException;
+import io.epochstore.kafka.wire.Request;
+import io.epochstore.runtime.Futures;
+import io.epochstore.server.security.Permission;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.InvalidRequiredAcksException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.ApiError;
+
+/** Serves {@code Produce}. It returns once the batches are queued, so the requests of a connection share commits. */
+record ProduceHandler(BrokerContext context) {
+    /** The futures and the queue entry of one batch. */
+    private static final int BATCH_STATE_BYTES = 1024;
+
+    CompletableFuture<Optional<ApiMessage>> handleRequest(Request request) {
+        ProduceRequestData body = request.parseBody(ProduceRequestData::new);
+        request.chargeHeap(body.topicData().stream()
+                        .mapToLong(topic -> topic.partitionData().size())
+                        .sum()
+                * BATCH_STATE_BYTES);
+        var resolver = new TopicResolver(
+                context,
+                request,
+                Permission.WRITE,
+                TopicResolver.findMaxPartitionIndexes(
+                        body.topicData(),
+                        TopicProduceData::name,
+                        topic -> topic.partitionData().stream().mapToInt(PartitionProduceData::index)));
+        var response = new ProduceResponseData();
+        List<CompletableFuture<AppendReceipt>> appends = new ArrayList<>();
+        List<CompletableFuture<?>> answers = new ArrayList<>();
+        for (TopicProduceData topic : body.topicData()) {
+            TopicProduceResponse topicResponse = new TopicProduceResponse().setName(topic.name());
+            response.responses().add(topicResponse);
+            for (PartitionProduceData partition : topic.partitionData()) {
+                PartitionProduceResponse answer = new PartitionProduceResponse().setIndex(partition.index());
+                topicResponse.partitionResponses().add(answer);
+                appends.add(startAppend(request, body, resolver, topic.name(), partition));
+                answers.add(appends.getLast()
+                        .handle((receipt, failure) -> failure == null
+                                ? answer.setBaseOffset(receipt.baseOffset())
+                                        .setLogAppendTimeMs(receipt.logAppendTimeMillis())
+                                : setError(
+                                        answer,
+                                        context.mapPartitionFailure(request, topic.name(), Futures.unwrap(failure)))));
+            }
+        }
+        CompletableFuture<Void> completion = CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
+        failAfterTimeout(request, BrokerContext.clampTimeout(body.timeoutMs()), appends, completion);
+        return completion.thenApply(_ -> {
+            if (body.acks() != 0) {
+                return Optional.of(response);
+            }
+            if (appends.stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
+                // Only the end of its connection makes such a producer look for another leader.
+                throw new ProtocolViolationException("a produce request without acknowledgements failed");
+            }
+            return Optional.empty();
+        });
+    }
+
+    private CompletableFuture<AppendReceipt> startAppend(
+            Request request,
+            ProduceRequestData body,
+            TopicResolver resolver,
+            String topicName,
+            PartitionProduceData data) {
+        try {
+            if (body.transactionalId() != null) {
+                throw CoordinatorHandler.newTransactionRefusal();
+            }
+            if (body.acks() < -1 || body.acks() > 1) {
+                throw new InvalidRequiredAcksException("acks is " + body.acks() + "; expected -1, 0 or 1");
+            }
+            Partition partition = resolver.getPartition(topicName, data.index());
+            TopicConfig config = resolver.getTopic(topicName).config();
+            BatchView batch = BatchValidator.validateBatch(
+                    request.getRecordBytes(data.records()),
+                    config.getMaxMessageBytes(),
+                    config.usesLogAppendTime()
+                            ? OptionalLong.of(context.environment().clock().currentTimeMillis())
+                            : OptionalLong.empty(),
+                    request.getSession().requests());
+            context.environment().scheduler().yieldThread();
+            request.retainFrame();
+            return partition.getWriter().appendBatch(batch, request::releaseFrame);
+        } catch (RuntimeException failure) {
+            return CompletableFuture.failedFuture(failure);
+        }
+    }
+
+    /** A batch that has reached its container can still commit afterwards, and its retry is then recognized. */
+    private static void failAfterTimeout(
+            Request request,
+            Duration timeout,
+            List<CompletableFuture<AppendReceipt>> appends,
+            CompletableFuture<Void> completion) {
+        Futures.addListener(
+                CompletableFuture.anyOf(completion, request.getAbortion())
+                        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS),
+                () -> {
+                    if (!completion.isDone()) {
+                        var failure = new TimeoutException("the batch was not durable within the request's timeout");
+                        appends.reversed().forEach(append -> append.completeExceptionally(failure));
+                    }
+                });
+    }
+
+    private static PartitionProduceResponse setError(PartitionProduceResponse answer, ApiError error) {
+        return answer.setErrorCode(error.error().code())
+                .setErrorMessage(error.message())
+                .setBaseOffset(-1);
+    }
+}

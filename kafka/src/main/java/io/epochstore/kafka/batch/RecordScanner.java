@@ -1,0 +1,119 @@
+package io.epochstore.kafka.batch;
+
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+
+/**
+ * Walks the records of one batch without materializing them. Its methods throw {@link InvalidRecordException} for malformed
+ * records. Not thread-safe.
+ */
+public final class RecordScanner implements AutoCloseable {
+    /** Bounds the processor time of one batch. */
+    public static final int MAX_DECOMPRESSED_BYTES = 64 << 20;
+
+    private static final int BUFFER_BYTES = 8 << 10;
+    private static final int MAX_VARINT_BYTES = 5;
+    private static final int MAX_VARLONG_BYTES = 10;
+
+    private final BatchView batch;
+    private final Decompressor decompressor;
+    private final byte[] buffer = new byte[BUFFER_BYTES];
+    private int bufferIndex;
+    private int bufferLength;
+
+    /** The decompressed bytes that precede the buffer. */
+    private long bufferPosition;
+
+    private int recordIndex;
+
+    public RecordScanner(BatchView batch, ChargedMemory memory) {
+        this.batch = batch;
+        this.decompressor = new Decompressor(batch, memory);
+    }
+
+    /** Reads the next record, and returns the timestamp that its producer gave it. */
+    public long readNextTimestamp() {
+        long endPosition = readVarInt() + getPosition();
+        var _ = readByte(); // The attributes, which are unused.
+        long timestampDelta = readZigZag(MAX_VARLONG_BYTES);
+        check(readVarInt() == recordIndex, "its offset delta is not its index");
+        skipField(/* nullable= */ true);
+        skipField(/* nullable= */ true);
+        int headerCount = readVarInt();
+        check(headerCount >= 0, "its header count is negative");
+        for (int index = 0; index < headerCount; index++) {
+            skipField(/* nullable= */ false);
+            skipField(/* nullable= */ true);
+        }
+        check(getPosition() == endPosition, "its fields do not have its stated size");
+        recordIndex++;
+        return batch.getBaseTimestamp() + timestampDelta;
+    }
+
+    void expectEnd() {
+        check(bufferIndex == bufferLength && !fillBuffer(), "it follows the last record of the batch");
+    }
+
+    @Override
+    public void close() {
+        decompressor.close();
+    }
+
+    private long getPosition() {
+        return bufferPosition + bufferIndex;
+    }
+
+    private void skipField(boolean nullable) {
+        int remainingBytes = readVarInt();
+        check(remainingBytes >= (nullable ? -1 : 0), "a field has a negative length");
+        while (remainingBytes > bufferLength - bufferIndex) {
+            remainingBytes -= bufferLength - bufferIndex;
+            check(fillBuffer(), "it is truncated");
+        }
+        bufferIndex += Math.max(0, remainingBytes);
+    }
+
+    private int readVarInt() {
+        long value = readZigZag(MAX_VARINT_BYTES);
+        check(value == (int) value, "a varint exceeds 32 bits");
+        return (int) value;
+    }
+
+    private long readZigZag(int maxBytes) {
+        long value = 0;
+        for (int index = 0; ; index++) {
+            check(index < maxBytes, "a varint is too long");
+            byte next = readByte();
+            value |= (next & 0x7FL) << (7 * index);
+            if (next >= 0) {
+                return (value >>> 1) ^ -(value & 1);
+            }
+        }
+    }
+
+    private byte readByte() {
+        check(bufferIndex < bufferLength || fillBuffer(), "it is truncated");
+        return buffer[bufferIndex++];
+    }
+
+    /** Replaces the content of the buffer, and returns false at the end of the records. */
+    private boolean fillBuffer() {
+        bufferPosition += bufferLength;
+        bufferIndex = 0;
+        bufferLength = decompressor.readBytes(buffer);
+        if (bufferPosition + bufferLength > MAX_DECOMPRESSED_BYTES) {
+            throw newTooLarge();
+        }
+        return bufferLength > 0;
+    }
+
+    static RecordTooLargeException newTooLarge() {
+        return new RecordTooLargeException("the batch decompresses to more than " + MAX_DECOMPRESSED_BYTES + " bytes");
+    }
+
+    private void check(boolean condition, String defect) {
+        if (!condition) {
+            throw new InvalidRecordException("record " + recordIndex + " is invalid: " + defect);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package io.epochstore.kafka.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import com.google.common.primitives.Longs;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition in one instance of its container. Every append passes its {@link PartitionWriter}, so it knows the durable tail
+ * without a query. Thread-safe.
+ *
+ * <p>The known tail is outdated if another node has taken the container over. That only delays a consumer. Every answer that
+ * could misdirect one, such as an offset out of range, rests on {@link #readState}.
+ */
+public final class Partition {
+    /** Bounds how long the consumers of an idle partition wait at a node that is fenced without knowing it. */
+    private static final long MAX_TAIL_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** The ends of recent fetches, from which consumers continue without an index lookup. */
+    private static final int CACHED_POSITION_COUNT = 16;
+
+    private final Container container;
+    private final String segmentName;
+    private final Environment environment;
+    private final PartitionWriter writer;
+
+    // Guarded by this.
+    private final Set<Runnable> waiters = new HashSet<>();
+    private final long[] cachedOffsets = new long[CACHED_POSITION_COUNT];
+    private final long[] cachedPositions = new long[CACHED_POSITION_COUNT];
+    private int nextCacheIndex;
+    private @Nullable State state;
+    private long confirmedNanos;
+    private @Nullable CompletableFuture<State> refresh;
+
+    /** The segment and the tail at one instant. */
+    public record State(long segmentId, long startPosition, long segmentLength, PartitionTail tail) {}
+
+    Partition(
+            Container container,
+            String segmentName,
+            Environment environment,
+            Cache<PartitionWriter.ProducerKey, ProducerState> idleProducers) {
+        this.container = container;
+        this.segmentName = segmentName;
+        this.environment = environment;
+        this.writer = new PartitionWriter(this, environment, idleProducers);
+    }
+
+    public PartitionWriter getWriter() {
+        return writer;
+    }
+
+    /** Reads the current state linearizably. */
+    public CompletableFuture<State> readState() {
+        return resolveSegmentId()
+                .thenCompose(segmentId -> container.scanAttributes(segmentId, PartitionTail.KEY.toRange(), 1))
+                .thenApply(scan -> new State(
+                        scan.segment().segmentId(),
+                        scan.segment().startOffset(),
+                        scan.segment().length(),
+                        scan.findFirstValue().map(PartitionTail::decode).orElse(PartitionTail.EMPTY)))
+                .whenComplete((result, _) -> installState(result));
+    }
+
+    /** Returns a recent durable state. The future is incomplete only while no state is known. */
+    public CompletableFuture<State> getRecentState() {
+        var started = new CompletableFuture<State>();
+        CompletableFuture<State> result;
+        boolean startsRefresh;
+        synchronized (this) {
+            startsRefresh = (refresh == null || refresh.isDone())
+                    && (state == null || environment.clock().nanoTime() - confirmedNanos > MAX_TAIL_AGE_NANOS);
+            if (startsRefresh) {
+                refresh = started;
+            }
+            result = state == null ? requireNonNull(refresh) : CompletableFuture.completedFuture(state);
+        }
+        if (startsRefresh) {
+            Futures.addCallback(readState(), started::complete, started::completeExceptionally);
+        }
+        return result;
+    }
+
+    /** Runs {@code waiter}, which must not block, whenever the known state changes. The caller removes it. */
+    public synchronized void addWaiter(Runnable waiter) {
+        waiters.add(waiter);
+    }
+
+    public synchronized void removeWaiter(Runnable waiter) {
+        waiters.remove(waiter);
+    }
+
+    /** Returns the position of the batch that starts at {@code offset}, if it is known without a read. Offset 0 always is. */
+    public synchronized OptionalLong findCachedPosition(long offset) {
+        if (offset == 0) {
+            return OptionalLong.of(0);
+        }
+        int index = Longs.indexOf(cachedOffsets, offset);
+        return index < 0 ? OptionalLong.empty() : OptionalLong.of(cachedPositions[index]);
+    }
+
+    /** Records the position of {@code offset}. */
+    public synchronized void cachePosition(long offset, long position) {
+        if (findCachedPosition(offset).isEmpty()) {
+            cachedOffsets[nextCacheIndex] = offset;
+            cachedPositions[nextCacheIndex] = position;
+            nextCacheIndex = (nextCacheIndex + 1) % CACHED_POSITION_COUNT;
+        }
+    }
+
+    Container getContainer() {
+        return container;
+    }
+
+    String getSegmentName() {
+        return segmentName;
+    }
+
+    CompletableFuture<Long> resolveSegmentId() {
+        synchronized (this) {
+            if (state != null) {
+                return CompletableFuture.completedFuture(state.segmentId());
+            }
+        }
+        return container.getSegmentInfo(segmentName).thenApply(SegmentInfo::segmentId);
+    }
+
+    /** Advances the known state to {@code durable}. Null, after a failure, makes the next request read the state again. */
+    void installState(@Nullable State durable) {
+        List<Runnable> notified;
+        synchronized (this) {
+            confirmedNanos = environment.clock().nanoTime();
+            if (durable != null
+                    && state != null
+                    && durable.tail().endOffset() <= state.tail().endOffset()) {
+                return;
+            }
+            state = durable;
+            notified = List.copyOf(waiters);
+        }
+        notified.forEach(Runnable::run);
+    }
+}

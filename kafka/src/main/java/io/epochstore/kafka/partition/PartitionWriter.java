@@ -1,0 +1,337 @@
+package io.epochstore.kafka.partition;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import io.epochstore.core.api.AppendColumns;
+import io.epochstore.core.api.AppendMetadata;
+import io.epochstore.core.api.AttributeKey;
+import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.api.AttributeUpdate;
+import io.epochstore.core.api.OpenedWriter;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.kafka.batch.BatchView;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.SerialExecutor;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns the record offsets of one partition, and appends its batches without waiting for earlier commits. Thread-safe; its state
+ * is confined to its executor.
+ *
+ * <p>It decides each batch against the state after all earlier ones, committed or not. That is safe because they are the consecutive
+ * sequences of one generation of a segment writer, at expected positions: a batch is stored only if all earlier ones are, and nothing
+ * else has been. After any failure, a new generation fences the old one before the state is read again.
+ */
+public final class PartitionWriter {
+    private static final UUID WRITER_ID = UUID.nameUUIDFromBytes("kafka".getBytes(UTF_8));
+    private static final AtomicLong GENERATION_COUNT = new AtomicLong();
+
+    /** A producer's cached state, which is valid in one generation. */
+    record ProducerKey(long generationSerial, long producerId) {}
+
+    private final Partition partition;
+    private final SerialExecutor executor;
+    private final Cache<ProducerKey, ProducerState> idleProducers;
+
+    /** The batches that wait for the generation or for their producers' states, in arrival order. */
+    private final Deque<PendingBatch> queue = new ArrayDeque<>();
+
+    private @Nullable Generation generation;
+    private boolean opening;
+
+    private static final class PendingBatch {
+        final BatchView batch;
+        final Runnable releaseBatch;
+        final CompletableFuture<AppendReceipt> result = new CompletableFuture<>();
+
+        @Nullable
+        ActiveProducer producer;
+
+        PendingBatch(BatchView batch, Runnable releaseBatch) {
+            this.batch = batch;
+            this.releaseBatch = releaseBatch;
+        }
+    }
+
+    /** A producer that has queued or uncommitted batches. */
+    private static final class ActiveProducer {
+        final ProducerKey key;
+        int batchCount;
+
+        /** Null while it loads. */
+        @Nullable
+        ProducerState state;
+
+        ActiveProducer(ProducerKey key) {
+            this.key = key;
+        }
+    }
+
+    private static final class Generation {
+        /** Unique in this process. */
+        final long serial = GENERATION_COUNT.incrementAndGet();
+
+        final long number;
+        final Map<Long, ActiveProducer> producers = new HashMap<>();
+        Partition.State state;
+        long lastSequence;
+        long acknowledgedSequence;
+
+        /** Succeeds when all appends so far have committed. */
+        CompletableFuture<?> lastAppend = CompletableFuture.allOf();
+
+        Generation(OpenedWriter writer, Partition.State state) {
+            this.number = writer.generation();
+            this.lastSequence = writer.lastSequence();
+            this.acknowledgedSequence = writer.lastSequence();
+            this.state = state;
+        }
+    }
+
+    PartitionWriter(Partition partition, Environment environment, Cache<ProducerKey, ProducerState> idleProducers) {
+        this.partition = partition;
+        this.executor = environment.scheduler().newSerialExecutor();
+        this.idleProducers = idleProducers;
+    }
+
+    /**
+     * Stores a valid batch, unless it is a retry. The result succeeds when the batch or its original is durable. If the caller
+     * completes it first, a batch that is still queued is dropped.
+     *
+     * @param releaseBatch runs once, when the batch's buffer has passed to the container or is no longer needed
+     */
+    public CompletableFuture<AppendReceipt> appendBatch(BatchView batch, Runnable releaseBatch) {
+        var pending = new PendingBatch(batch, releaseBatch);
+        executor.execute(() -> {
+            queue.addLast(pending);
+            if (generation == null) {
+                openGeneration();
+            } else {
+                acquireProducer(generation, pending);
+                applyQueuedBatches();
+            }
+            var _ = pending.result.whenComplete((_, failure) -> {
+                if (failure != null) {
+                    executor.execute(() -> dropBatch(pending));
+                }
+            });
+        });
+        return pending.result;
+    }
+
+    private void dropBatch(PendingBatch pending) {
+        if (queue.remove(pending)) {
+            pending.releaseBatch.run();
+            if (generation != null) {
+                releaseProducer(generation, pending.producer);
+                applyQueuedBatches();
+            }
+        }
+    }
+
+    private void openGeneration() {
+        if (opening) {
+            return;
+        }
+        opening = true;
+        CompletableFuture<Generation> opened = partition
+                .resolveSegmentId()
+                .thenCompose(
+                        segmentId -> partition.getContainer().openWriters(List.of(new WriterKey(segmentId, WRITER_ID))))
+                .thenApply(outcomes -> outcomes.getFirst().getOrThrow())
+                .thenCompose(
+                        writer -> partition.readState().thenApply(state -> new Generation(writer, checkLength(state))));
+        executeAfter(
+                opened,
+                result -> {
+                    opening = false;
+                    generation = result;
+                    queue.forEach(pending -> acquireProducer(result, pending));
+                    applyQueuedBatches();
+                },
+                failure -> {
+                    opening = false;
+                    failQueuedBatches(failure);
+                });
+    }
+
+    private Partition.State checkLength(Partition.State state) {
+        if (state.segmentLength() != state.tail().endPosition()) {
+            throw new PolicyViolationException(
+                    "segment %s has length %d, but its last batch ends at %d; it was changed by another API or a repair"
+                            .formatted(
+                                    partition.getSegmentName(),
+                                    state.segmentLength(),
+                                    state.tail().endPosition()));
+        }
+        return state;
+    }
+
+    /** Starts to load the state of an unknown producer, so that the loads of queued batches overlap. */
+    private void acquireProducer(Generation current, PendingBatch pending) {
+        long producerId = pending.batch.getProducerId();
+        if (producerId == BatchView.NO_PRODUCER_ID) {
+            return;
+        }
+        pending.producer = current.producers.computeIfAbsent(producerId, _ -> {
+            var producer = new ActiveProducer(new ProducerKey(current.serial, producerId));
+            producer.state = idleProducers.asMap().remove(producer.key);
+            if (producer.state == null) {
+                loadProducer(current, producer);
+            }
+            return producer;
+        });
+        pending.producer.batchCount++;
+    }
+
+    private void loadProducer(Generation current, ActiveProducer producer) {
+        AttributeRange range = new AttributeKey(PartitionTail.PRODUCER_NAMESPACE, producer.key.producerId()).toRange();
+        executeAfter(
+                partition.getContainer().scanAttributes(current.state.segmentId(), range, 1),
+                scan -> {
+                    producer.state =
+                            scan.findFirstValue().map(ProducerState::decode).orElse(ProducerState.UNKNOWN);
+                    applyQueuedBatches();
+                },
+                failure -> endGeneration(current, failure));
+    }
+
+    /** A state leaves its generation only when it is durable, so that a load after its eviction restores it. */
+    private void releaseProducer(Generation current, @Nullable ActiveProducer producer) {
+        if (producer != null && --producer.batchCount == 0) {
+            current.producers.remove(producer.key.producerId());
+            if (producer.state != null && current.equals(generation)) {
+                idleProducers.put(producer.key, producer.state);
+            }
+        }
+    }
+
+    private void applyQueuedBatches() {
+        while (generation != null && !queue.isEmpty()) {
+            PendingBatch pending = queue.getFirst();
+            if (pending.producer != null && pending.producer.state == null) {
+                return;
+            }
+            queue.removeFirst();
+            Generation current = generation;
+            executeAfter(
+                    applyBatch(current, pending),
+                    receipt -> {
+                        releaseProducer(current, pending.producer);
+                        pending.result.complete(receipt);
+                    },
+                    failure -> {
+                        if (!(failure instanceof ApiException)) {
+                            endGeneration(current, failure);
+                        }
+                        releaseProducer(current, pending.producer);
+                        pending.result.completeExceptionally(failure);
+                    });
+            pending.releaseBatch.run();
+        }
+    }
+
+    /** A retry waits for its original. A refusal also waits for proof that this node leads, since a client may treat it as fatal. */
+    private CompletableFuture<AppendReceipt> applyBatch(Generation current, PendingBatch pending) {
+        BatchView batch = pending.batch;
+        ActiveProducer producer = pending.producer;
+        var receipt = new AppendReceipt(
+                current.state.tail().endOffset(),
+                batch.hasLogAppendTime() ? batch.getMaxTimestamp() : BatchView.NO_TIMESTAMP);
+        List<AttributeUpdate.Put> puts = new ArrayList<>();
+        if (producer != null) {
+            ProducerState state = requireNonNull(producer.state);
+            Optional<AppendReceipt> original = state.findOriginal(batch);
+            if (original.isPresent()) {
+                return current.lastAppend.thenApply(_ -> original.get());
+            }
+            Optional<ApiException> violation = state.findViolation(batch);
+            if (violation.isPresent()) {
+                return current.lastAppend
+                        .thenCompose(_ -> partition.readState())
+                        .thenCompose(_ -> CompletableFuture.failedFuture(violation.get()));
+            }
+            producer.state = state.appendBatch(batch, receipt);
+            puts.add(new AttributeUpdate.Put(
+                    new AttributeKey(PartitionTail.PRODUCER_NAMESPACE, batch.getProducerId()),
+                    producer.state.encode()));
+        }
+        return submitAppend(current, batch, puts).thenApply(_ -> receipt);
+    }
+
+    private CompletableFuture<?> submitAppend(Generation current, BatchView batch, List<AttributeUpdate.Put> puts) {
+        Partition.State previous = current.state;
+        PartitionTail tail = previous.tail().appendBatch(batch, puts);
+        var next = new Partition.State(previous.segmentId(), previous.startPosition(), tail.endPosition(), tail);
+        long sequence = ++current.lastSequence;
+        batch.assignBaseOffset(previous.tail().endOffset());
+        ByteBuf record =
+                Unpooled.wrappedBuffer(new byte[AppendColumns.RECORD_BYTES]).clear();
+        AppendColumns.writeRecord(
+                record,
+                previous.segmentId(),
+                WRITER_ID.getMostSignificantBits(),
+                WRITER_ID.getLeastSignificantBits(),
+                current.number,
+                sequence,
+                current.acknowledgedSequence,
+                previous.tail().endPosition(),
+                batch.getSizeBytes(),
+                batch.computePayloadChecksum());
+        var appends = new AppendColumns(record, 0, 1, batch.buffer(), batch.index());
+        appends.setMetadata(0, new AppendMetadata(AttributeUpdate.ofPuts(puts)));
+        current.state = next;
+        current.lastAppend = partition
+                .getContainer()
+                .append(appends)
+                .thenAcceptAsync(
+                        results -> {
+                            var _ = results.toOutcomes().getFirst().getOrThrow();
+                            current.acknowledgedSequence = Math.max(current.acknowledgedSequence, sequence);
+                            partition.installState(next);
+                        },
+                        executor);
+        return current.lastAppend;
+    }
+
+    private void endGeneration(Generation failed, Throwable failure) {
+        if (failed.equals(generation)) {
+            generation = null;
+            failQueuedBatches(failure);
+        }
+    }
+
+    private void failQueuedBatches(Throwable failure) {
+        partition.installState(null);
+        while (!queue.isEmpty()) {
+            PendingBatch pending = queue.removeFirst();
+            pending.releaseBatch.run();
+            pending.result.completeExceptionally(failure);
+        }
+    }
+
+    private <T> void executeAfter(CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        Futures.addCallback(
+                future,
+                result -> executor.execute(() -> onSuccess.accept(result)),
+                failure -> executor.execute(() -> onFailure.accept(failure)));
+    }
+}

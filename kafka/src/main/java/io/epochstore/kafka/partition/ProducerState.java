@@ -1,0 +1,86 @@
+package io.epochstore.kafka.partition;
+
+import io.epochstore.core.api.AttributeValue;
+import io.epochstore.kafka.batch.BatchView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+
+/**
+ * The latest batches of an idempotent producer in one partition, by which its retries are recognized.
+ *
+ * @param batches oldest first; empty for a producer that has stored nothing
+ */
+record ProducerState(long epoch, List<StoredBatch> batches) {
+    /** The most requests that an idempotent producer has in flight. */
+    private static final int MAX_BATCH_COUNT = 5;
+
+    private static final int FIELDS_PER_BATCH = 3;
+
+    static final ProducerState UNKNOWN = new ProducerState(-1, List.of());
+
+    record StoredBatch(int baseSequence, int recordCount, AppendReceipt receipt) {}
+
+    static ProducerState decode(AttributeValue value) {
+        List<StoredBatch> batches = new ArrayList<>();
+        for (int index = 1; index < value.getSizeBytes() / Long.BYTES; index += FIELDS_PER_BATCH) {
+            long sequences = value.getLong(index);
+            batches.add(new StoredBatch(
+                    (int) (sequences >>> Integer.SIZE),
+                    (int) sequences,
+                    new AppendReceipt(value.getLong(index + 1), value.getLong(index + 2))));
+        }
+        return new ProducerState(value.getLong(0), batches);
+    }
+
+    AttributeValue encode() {
+        LongStream.Builder fields = LongStream.builder().add(epoch);
+        for (StoredBatch batch : batches) {
+            fields.add((long) batch.baseSequence() << Integer.SIZE | batch.recordCount())
+                    .add(batch.receipt().baseOffset())
+                    .add(batch.receipt().logAppendTimeMillis());
+        }
+        return AttributeValue.ofLongs(fields.build().toArray());
+    }
+
+    /** Returns the receipt of the original if {@code batch} is a retry. */
+    Optional<AppendReceipt> findOriginal(BatchView batch) {
+        return batches.stream()
+                .filter(stored -> batch.getProducerEpoch() == epoch
+                        && stored.baseSequence() == batch.getBaseSequence()
+                        && stored.recordCount() == batch.getRecordCount())
+                .map(StoredBatch::receipt)
+                .findFirst();
+    }
+
+    /**
+     * Returns the refusal of a batch that does not continue the sequence. An unknown producer must start at 0: its first batch may
+     * have failed, and would otherwise be stored after later ones, or never.
+     */
+    Optional<ApiException> findViolation(BatchView batch) {
+        if (batch.getProducerEpoch() < epoch) {
+            return Optional.of(new InvalidProducerEpochException("producer %d has epoch %d, but its current one is %d"
+                    .formatted(batch.getProducerId(), batch.getProducerEpoch(), epoch)));
+        }
+        // Sequences wrap from Integer.MAX_VALUE to 0.
+        int expectedSequence = batch.getProducerEpoch() > epoch
+                ? 0
+                : (batches.getLast().baseSequence() + batches.getLast().recordCount()) & Integer.MAX_VALUE;
+        return batch.getBaseSequence() == expectedSequence
+                ? Optional.empty()
+                : Optional.of(new OutOfOrderSequenceException("producer %d sent sequence %d; expected %d"
+                        .formatted(batch.getProducerId(), batch.getBaseSequence(), expectedSequence)));
+    }
+
+    ProducerState appendBatch(BatchView batch, AppendReceipt receipt) {
+        List<StoredBatch> kept = new ArrayList<>(batch.getProducerEpoch() == epoch ? batches : List.of());
+        kept.add(new StoredBatch(batch.getBaseSequence(), batch.getRecordCount(), receipt));
+        return new ProducerState(
+                batch.getProducerEpoch(),
+                List.copyOf(kept.subList(Math.max(0, kept.size() - MAX_BATCH_COUNT), kept.size())));
+    }
+}

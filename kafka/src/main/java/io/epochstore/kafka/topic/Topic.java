@@ -1,0 +1,96 @@
+package io.epochstore.kafka.topic;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
+import io.epochstore.core.format.layout.BinaryReader;
+import io.epochstore.core.format.layout.BinaryWriter;
+import java.util.HexFormat;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * An entry of the catalog.
+ *
+ * @param serial a random number that is part of the segments' names, so that no request for a deleted topic reaches its successor
+ * @param catalogSegmentId not stored. It changes with a restore, and with it the topic's id
+ */
+public record Topic(
+        String name, long serial, State state, int partitionCount, TopicConfig config, long catalogSegmentId) {
+    public static final int MAX_PARTITION_COUNT = 4096;
+
+    private static final String SEGMENT_PREFIX = "kafka/";
+
+    /** Leaves room in a segment's name for the prefix, the serial and the partition. */
+    private static final int MAX_NAME_LENGTH_IN_SEGMENT = 220;
+
+    private static final int ENCODING_VERSION = 1;
+
+    /** The ordinal is the stored code. */
+    enum State {
+        ACTIVE,
+        /** Its segments may still exist. */
+        DELETING,
+        /** The entry remains, so that a delayed copy of the topic's creation has no effect. */
+        DELETED
+    }
+
+    /** Returns the name prefix on which a caller needs a grant for the topic {@code name}. */
+    public static String getGrantPrefix(String name) {
+        return SEGMENT_PREFIX + name + "/";
+    }
+
+    public Uuid getId() {
+        return new Uuid(serial, catalogSegmentId);
+    }
+
+    public String getSegmentName(int partitionIndex) {
+        return getGrantPrefix(Ascii.truncate(name, MAX_NAME_LENGTH_IN_SEGMENT, "~"))
+                + HexFormat.of().toHexDigits(serial) + "/" + partitionIndex;
+    }
+
+    Topic withState(State newState) {
+        return new Topic(name, serial, newState, partitionCount, config, catalogSegmentId);
+    }
+
+    Topic withPartitionCount(int count) {
+        return new Topic(name, serial, state, count, config, catalogSegmentId);
+    }
+
+    Topic withConfig(TopicConfig newConfig) {
+        return new Topic(name, serial, state, partitionCount, newConfig, catalogSegmentId);
+    }
+
+    /** The format is in {@code docs/formats/kafka.md}. Equal topics have equal encodings, as a compare-and-set requires. */
+    @SuppressWarnings("EnumOrdinal")
+    ByteString encode() {
+        BinaryWriter writer = new BinaryWriter()
+                .writeByte(ENCODING_VERSION)
+                .writeString(name)
+                .writeLong(serial)
+                .writeByte(state.ordinal())
+                .writeVarInt(partitionCount)
+                .writeList(
+                        config.overrides().entrySet().asList(),
+                        (setting, output) ->
+                                output.writeString(setting.getKey()).writeString(setting.getValue()));
+        return ByteString.copyFrom(writer.toByteArray());
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    static Topic decode(ByteString value, long catalogSegmentId) {
+        var reader = new BinaryReader(TopicCatalog.SEGMENT_NAME, value.toByteArray());
+        int version = reader.readByte();
+        if (version != ENCODING_VERSION) {
+            throw reader.newUnknownTag("topic encoding", version);
+        }
+        return new Topic(
+                reader.readString(),
+                reader.readLong(),
+                State.values()[reader.readByte()],
+                reader.readVarInt(),
+                new TopicConfig(ImmutableSortedMap.copyOf(
+                        reader.readList(input -> Map.entry(input.readString(), input.readString())))),
+                catalogSegmentId);
+    }
+}

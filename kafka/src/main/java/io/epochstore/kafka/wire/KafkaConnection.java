@@ -1,0 +1,395 @@
+package io.epochstore.kafka.wire;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import io.epochstore.kafka.batch.ChargedMemory;
+import io.epochstore.protocol.UserText;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.listener.ExtensionConnection;
+import io.epochstore.server.memory.CallMemory;
+import io.epochstore.server.metrics.LogRateLimiter;
+import io.epochstore.server.metrics.NodeMetrics;
+import io.epochstore.server.rpc.append.AppendMethod;
+import io.epochstore.server.security.Caller;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelProgressiveFuture;
+import io.netty.channel.ChannelProgressiveFutureListener;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client connection. It starts requests in order, lets them overlap, and sends their responses in order. It stops reading
+ * while its tenant has used its share of a budget. Confined to the connection's event loop.
+ *
+ * <p>Requests that have arrived completely run even if the client closes the connection, as a producer without acknowledgements
+ * does. They stay charged until they end.
+ */
+public final class KafkaConnection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
+    private static final LogRateLimiter LOG_LIMITER = new LogRateLimiter(System::nanoTime);
+
+    private static final int MAX_UNANSWERED_REQUESTS = 64;
+    private static final int CONNECTION_STATE_BYTES = 4 << 10;
+    private static final int MAX_SOCKET_READ_BYTES = 256 << 10;
+    private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(10);
+
+    /** Above the 9 minutes after which the Java client closes an idle connection. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+    /** What the connections of a node share. */
+    public record Services(RequestHandler handler, Scheduler scheduler, AppendMethod appends) {}
+
+    /**
+     * A request whose response has not been written.
+     *
+     * @param frame the encoded response, which is empty if the protocol has none
+     * @param request null for a request of the handshake
+     */
+    private record Exchange(
+            CompletableFuture<ByteBuf> frame, @Nullable Request request) {}
+
+    private final ExtensionConnection connection;
+    private final Channel channel;
+    private final Services services;
+    private final Handshake handshake;
+    private final FrameAssembler assembler = new FrameAssembler(this::selectMemory);
+    private final Executor requestExecutor;
+    private final Deque<Exchange> unwritten = new ArrayDeque<>();
+    private final CallMemory memory;
+
+    /** For the requests of the handshake, and for input that waits. The session replaces it. */
+    private ChargedMemory inputMemory;
+
+    private @Nullable Session session;
+    private CompletableFuture<Void> appendAvailability = CompletableFuture.allOf();
+    private int unansweredCount;
+    private long chargedInputBytes;
+    private boolean retryScheduled;
+    private boolean handshakePending;
+    private boolean paused;
+    private boolean inputEnded;
+
+    private KafkaConnection(ExtensionConnection connection, Services services, CallMemory memory) {
+        this.connection = connection;
+        this.channel = connection.getChannel();
+        this.services = services;
+        this.memory = memory;
+        this.handshake = new Handshake(connection);
+        this.inputMemory =
+                new ChargedMemory(channel.alloc(), connection.getMemory().getAnonymousAccount());
+        this.requestExecutor =
+                MoreExecutors.newSequentialExecutor(task -> services.scheduler().start("kafka-request", task));
+    }
+
+    /** Returns the handler of a new connection. */
+    public static ChannelHandler createHandler(ExtensionConnection connection, Services services) {
+        var eviction = new CompletableFuture<String>();
+        Optional<CallMemory> memory = connection
+                .getMemory()
+                .tryOpenCall(CONNECTION_STATE_BYTES, reason -> connection.executeTask(() -> eviction.complete(reason)));
+        if (memory.isEmpty()) {
+            connection.closeSocket();
+            return new ChannelInboundHandlerAdapter();
+        }
+        var handler = new KafkaConnection(connection, services, memory.get());
+        var _ = eviction.thenAccept(handler::abortConnection);
+        Channel channel = connection.getChannel();
+        channel.config()
+                .setRecvByteBufAllocator(
+                        new AdaptiveRecvByteBufAllocator(1024, 16 << 10, MAX_SOCKET_READ_BYTES).maxMessagesPerRead(16));
+        channel.pipeline().addLast(new IdleStateHandler(0, 0, IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+        return handler;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        assembler.addInput((ByteBuf) message);
+        processInput();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        listRunningRequests().forEach(request -> request.getDisconnection().complete(null));
+        processInput();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent) {
+            abortConnection("it is idle");
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("The Kafka connection from {} failed", channel.remoteAddress(), cause);
+        connection.closeSocket();
+    }
+
+    /** Starts every request that may start now, and decides whether to read more. */
+    private void processInput() {
+        try {
+            boolean needsInput = false;
+            while (!inputEnded && !needsInput && canStartRequest()) {
+                FrameAssembler.Frame frame = assembler.pollFrame();
+                needsInput = frame == null;
+                if (frame != null) {
+                    startRequest(frame);
+                }
+            }
+            boolean readsMore = needsInput && !assembler.isAwaitingMemory();
+            if (inputEnded || (readsMore && !channel.isActive())) {
+                endInput();
+                return;
+            }
+            chargeRetainedInput(assembler.getRetainedInputBytes());
+            setPaused(!readsMore);
+            if (needsInput && assembler.isAwaitingMemory()) {
+                scheduleRetry();
+            }
+        } catch (ProtocolViolationException violation) {
+            abortConnection(String.valueOf(violation.getMessage()));
+        }
+    }
+
+    private boolean canStartRequest() {
+        return unansweredCount < MAX_UNANSWERED_REQUESTS
+                && !handshakePending
+                && appendAvailability.isDone()
+                && !handshake.hasFailed();
+    }
+
+    /** The listener throttles an anonymous connection with the same setting, so an unchanged state must not override that. */
+    private void setPaused(boolean pause) {
+        if (pause || paused) {
+            channel.config().setAutoRead(!pause);
+        }
+        paused = pause;
+    }
+
+    private void scheduleRetry() {
+        if (!retryScheduled) {
+            retryScheduled = true;
+            Runnable retry = () -> {
+                retryScheduled = false;
+                processInput();
+            };
+            var _ = channel.eventLoop().schedule(retry, MEMORY_RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void chargeRetainedInput(long bytes) {
+        if (bytes <= chargedInputBytes) {
+            inputMemory.account().release(chargedInputBytes - bytes);
+        } else if (!inputMemory.account().tryCharge(bytes - chargedInputBytes)) {
+            throw new ProtocolViolationException(
+                    inputMemory.account().getBudget().describeExhaustion());
+        }
+        chargedInputBytes = bytes;
+    }
+
+    private ChargedMemory selectMemory(RequestPrefix prefix) {
+        if (session == null && !prefix.api().isHandshake()) {
+            openSession(handshake.requireCaller());
+        }
+        return session == null ? inputMemory : session.requests();
+    }
+
+    private void openSession(Caller caller) {
+        memory.setPrincipal(caller.getPrincipal());
+        if (!memory.tryAuthorize()) {
+            throw new ProtocolViolationException(memory.describeRefusal());
+        }
+        ByteBufAllocator allocator = channel.alloc();
+        chargeRetainedInput(0);
+        inputMemory = new ChargedMemory(allocator, memory.openRequestAccount());
+        session = new Session(
+                caller,
+                memory,
+                new ChargedMemory(allocator, memory.openRequestAccount()),
+                new ChargedMemory(allocator, memory.openResponseAccount()),
+                new ChargedMemory(allocator, memory.openDeliveryAccount()),
+                services.appends().window().createSampler(memory.getTenant()),
+                methodName -> connection.recordDenial(caller, methodName));
+    }
+
+    private void startRequest(FrameAssembler.Frame frame) {
+        Exchange exchange = frame.prefix().api().isHandshake()
+                ? answerHandshake(frame)
+                : submitRequest(new Request(frame.prefix(), frame.bytes(), requireNonNull(session)), frame.prefix());
+        unansweredCount++;
+        unwritten.addLast(exchange);
+        Futures.addListener(exchange.frame(), () -> connection.executeTask(this::writeResponses));
+        if (session == null) {
+            handshake.findCaller().ifPresent(this::openSession);
+        }
+    }
+
+    /** These responses have a few hundred bytes, and are not charged, so a connection has one at a time. */
+    private Exchange answerHandshake(FrameAssembler.Frame frame) {
+        handshakePending = true;
+        try {
+            ApiMessage response = handshake.handleRequest(frame.prefix(), frame.bytes());
+            ByteBuf encoded = frame.prefix().encodeResponse(response, size -> Unpooled.wrappedBuffer(new byte[size]));
+            return new Exchange(CompletableFuture.completedFuture(encoded), null);
+        } finally {
+            frame.memory().releaseBuffer(frame.bytes());
+        }
+    }
+
+    private Exchange submitRequest(Request request, RequestPrefix prefix) {
+        try {
+            request.chargeHeap(Request.QUEUED_BYTES);
+        } catch (ProtocolViolationException refusal) {
+            request.releaseFrame();
+            throw refusal;
+        }
+        if (!channel.isActive()) {
+            request.getDisconnection().complete(null);
+        }
+        CompletableFuture<ByteBuf> frame = CompletableFuture.completedFuture(request)
+                .thenComposeAsync(this::runHandler, requestExecutor)
+                .thenApply(response -> response.map(request::encodeResponse).orElse(Unpooled.EMPTY_BUFFER));
+        if (prefix.api() == SupportedApi.PRODUCE) {
+            attributeToTenant(request.getSession(), prefix.sizeBytes(), frame);
+        }
+        return new Exchange(frame, request);
+    }
+
+    private CompletableFuture<Optional<ApiMessage>> runHandler(Request request) {
+        try {
+            if (request.getAbortion().isDone()) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
+            if (request.getApi() != SupportedApi.PRODUCE) {
+                request.chargeHeap(Request.TASK_BYTES);
+            }
+            return services.handler().handleRequest(request);
+        } finally {
+            request.releaseFrame();
+        }
+    }
+
+    /** Counts a produce request toward its tenant's share of the append budget, as an append stream does. */
+    private void attributeToTenant(Session owner, int sizeBytes, CompletableFuture<?> completion) {
+        AppendMethod appends = services.appends();
+        NodeMetrics metrics = appends.router().getMetrics();
+        long startNanos = metrics.getNanoTime();
+        appends.directAppendListener().run();
+        appends.appendBudget().attribute(owner.getTenant(), sizeBytes);
+        Futures.addListener(
+                completion,
+                () -> connection.executeTask(() -> {
+                    metrics.recordAppendBatch(startNanos);
+                    owner.appendSampler().recordCommit(startNanos);
+                    appends.appendBudget().attribute(owner.getTenant(), -sizeBytes);
+                }));
+        appendAvailability = appends.window().whenAvailable(owner.getTenant(), sizeBytes);
+        if (!appendAvailability.isDone()) {
+            Futures.addListener(appendAvailability, () -> connection.executeTask(this::processInput));
+        }
+    }
+
+    private void writeResponses() {
+        while (!unwritten.isEmpty() && unwritten.getFirst().frame().isDone()) {
+            Exchange exchange = unwritten.removeFirst();
+            ByteBuf frame = Unpooled.EMPTY_BUFFER;
+            try {
+                frame = Futures.getCompleted(exchange.frame());
+            } catch (ProtocolViolationException | ApiException refusal) {
+                channel.flush();
+                abortConnection(String.valueOf(refusal.getMessage()));
+            } catch (RuntimeException defect) {
+                LOG.error("A Kafka request from {} failed unexpectedly", channel.remoteAddress(), defect);
+                abortConnection(defect.toString());
+            }
+            var _ = channel.write(frame, channel.newProgressivePromise().addListener(new WriteListener(exchange)));
+        }
+        channel.flush();
+    }
+
+    /** Closes the connection, and drops the requests that have not reached their containers. */
+    private void abortConnection(String reason) {
+        if (!inputEnded && LOG_LIMITER.tryAcquire()) {
+            LOG.info(
+                    "Closing the Kafka connection from {}: {}", channel.remoteAddress(), UserText.sanitizeText(reason));
+        }
+        listRunningRequests().forEach(request -> request.getAbortion().complete(null));
+        endInput();
+        connection.closeSocket();
+    }
+
+    private List<Request> listRunningRequests() {
+        return unwritten.stream()
+                .map(Exchange::request)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Idempotent. Closes the accounts once no request remains. */
+    private void endInput() {
+        inputEnded = true;
+        assembler.close();
+        chargeRetainedInput(0);
+        appendAvailability.cancel(false);
+        if (unansweredCount == 0) {
+            memory.close();
+            if (session != null) {
+                inputMemory.account().close();
+                session.close();
+            }
+        }
+    }
+
+    private final class WriteListener implements ChannelProgressiveFutureListener {
+        private final Exchange exchange;
+        private long sentBytes;
+
+        WriteListener(Exchange exchange) {
+            this.exchange = exchange;
+        }
+
+        @Override
+        public void operationProgressed(ChannelProgressiveFuture write, long progressBytes, long totalBytes) {
+            memory.recordSentBytes(progressBytes - sentBytes);
+            sentBytes = progressBytes;
+        }
+
+        @Override
+        public void operationComplete(ChannelProgressiveFuture write) {
+            if (exchange.request() == null) {
+                handshakePending = false;
+            } else {
+                exchange.request().close();
+            }
+            unansweredCount--;
+            if (handshake.hasFailed() && unansweredCount == 0) {
+                abortConnection("its SASL exchange failed");
+            }
+            connection.executeTask(KafkaConnection.this::processInput);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package io.epochstore.kafka.wire;
+
+import io.epochstore.server.security.Permission;
+import io.netty.buffer.ByteBuf;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Readable;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.jspecify.annotations.Nullable;
+
+/** One request of an authenticated connection, with the memory that it holds until its response is sent. Thread-safe. */
+public final class Request {
+    /** The stack of a task that blocks. */
+    public static final int TASK_BYTES = 8 << 10;
+
+    /** The objects of a request that has not started. */
+    static final int QUEUED_BYTES = 1 << 10;
+
+    /** Charges are rounded up by this much, so that most fields do not touch the shared budget. */
+    private static final int HEAP_STEP_BYTES = 2 << 10;
+
+    private final RequestPrefix prefix;
+    private final Session session;
+    private final ByteBuf frame;
+    private final RequestReader reader;
+    private final CompletableFuture<Void> abortion = new CompletableFuture<>();
+    private final CompletableFuture<Void> disconnection = new CompletableFuture<>();
+    private final AtomicInteger frameUseCount = new AtomicInteger(1);
+    private final Queue<Runnable> releaseActions = new ConcurrentLinkedQueue<>();
+
+    // Guarded by this.
+    private long usedHeapBytes;
+    private long chargedHeapBytes;
+
+    /** Takes ownership of {@code frame}, which is charged to the session's requests. */
+    Request(RequestPrefix prefix, ByteBuf frame, Session session) {
+        this.prefix = prefix;
+        this.frame = frame;
+        this.session = session;
+        this.reader = new RequestReader(frame, this::chargeHeap);
+    }
+
+    public SupportedApi getApi() {
+        return prefix.api();
+    }
+
+    public short getVersion() {
+        return prefix.version();
+    }
+
+    public Session getSession() {
+        return session;
+    }
+
+    /** Parses the body with the constructor of its message class. Call it once. */
+    public <T extends ApiMessage> T parseBody(BiFunction<Readable, Short, T> parser) {
+        return prefix.parseBody(reader, parser);
+    }
+
+    /** Returns the bytes of a field of the body. They are valid until the handler returns, or while it retains the frame. */
+    public ByteBuf getRecordBytes(@Nullable BaseRecords records) {
+        return reader.getRecordSlice(records);
+    }
+
+    /** Keeps the frame and its charge after the handler has returned, until {@link #releaseFrame}. */
+    public void retainFrame() {
+        frameUseCount.incrementAndGet();
+    }
+
+    public void releaseFrame() {
+        if (frameUseCount.decrementAndGet() == 0) {
+            session.requests().releaseBuffer(frame);
+        }
+    }
+
+    /** Completes when a budget has evicted the connection. A request that waits must then free its memory. */
+    public CompletableFuture<Void> getAbortion() {
+        return abortion;
+    }
+
+    /** Completes when the connection has closed, after which no response can be sent. */
+    public CompletableFuture<Void> getDisconnection() {
+        return disconnection;
+    }
+
+    /** Charges heap until the response is sent, or throws to close the connection. */
+    public synchronized void chargeHeap(long bytes) {
+        usedHeapBytes += bytes;
+        if (usedHeapBytes > chargedHeapBytes) {
+            long stepBytes = usedHeapBytes - chargedHeapBytes + HEAP_STEP_BYTES;
+            if (!session.memory().tryChargeWork(stepBytes)) {
+                throw new ProtocolViolationException(session.memory().describeRefusal());
+            }
+            chargedHeapBytes += stepBytes;
+        }
+    }
+
+    /** Runs {@code action} when the response has been sent or dropped. */
+    public void addReleaseAction(Runnable action) {
+        releaseActions.add(action);
+    }
+
+    /** Returns whether the caller has {@code permission} on the segments whose names start with {@code namePrefix}. */
+    public boolean hasPermission(Permission permission, String namePrefix) {
+        return session.caller().getScope(permission).contains(namePrefix);
+    }
+
+    public void recordDenial() {
+        session.denialRecorder().accept("Kafka " + getApi().getName());
+    }
+
+    /** The result borrows buffers that are valid until {@link #close}. */
+    ByteBuf encodeResponse(ApiMessage body) {
+        return prefix.encodeResponse(body, sizeBytes -> {
+            ByteBuf buffer = session.responses().allocateBuffer(sizeBytes);
+            addReleaseAction(() -> session.responses().releaseBuffer(buffer));
+            return buffer;
+        });
+    }
+
+    /** Call it once, after the handler's result is complete. */
+    synchronized void close() {
+        releaseActions.forEach(Runnable::run);
+        session.memory().releaseWork(chargedHeapBytes);
+    }
+}

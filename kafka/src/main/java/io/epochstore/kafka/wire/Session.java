@@ -1,0 +1,34 @@
+package io.epochstore.kafka.wire;
+
+import io.epochstore.kafka.batch.ChargedMemory;
+import io.epochstore.server.memory.AppendWindow;
+import io.epochstore.server.memory.CallMemory;
+import io.epochstore.server.security.Caller;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The caller of an authenticated connection, and its accounts in the node's budgets.
+ *
+ * @param requests for request frames and their decompression
+ * @param responses for encoded responses other than records
+ * @param deliveries for stored records
+ * @param denialRecorder counts and logs a refusal of the named request
+ */
+public record Session(
+        Caller caller,
+        CallMemory memory,
+        ChargedMemory requests,
+        ChargedMemory responses,
+        ChargedMemory deliveries,
+        AppendWindow.Sampler appendSampler,
+        Consumer<String> denialRecorder) {
+    public String getTenant() {
+        return memory.getTenant();
+    }
+
+    void close() {
+        Stream.of(requests, responses, deliveries)
+                .forEach(charged -> charged.account().close());
+    }
+}
