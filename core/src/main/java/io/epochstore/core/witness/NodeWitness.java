@@ -8,9 +8,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The {@link Witness} of a node in a cluster. Thread-safe. */
 public final class NodeWitness implements Witness, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeWitness.class);
+
+    /** A reconnection takes fewer attempts, and is not worth a line for each container. */
+    private static final int LOGGED_ATTEMPT = 30;
+
     private final WitnessStore store;
     private final PositionWriter writer;
 
@@ -97,13 +104,19 @@ public final class NodeWitness implements Witness, AutoCloseable {
          */
         private TakeoverHint retryRequest(
                 Supplier<TakeoverHint> request, Predicate<TakeoverHint> replacesWitness, Scheduler tasks) {
-            while (true) {
+            for (int attempt = 1; ; attempt++) {
                 try {
                     TakeoverHint recorded = request.get();
                     return getOwnPosition().merge(recorded);
-                } catch (WitnessUnavailableException _) {
+                } catch (WitnessUnavailableException failure) {
                     if (replacesWitness.test(getOwnPosition()) && !writer.hasPausedRecently()) {
                         return getOwnPosition();
+                    }
+                    if (attempt == LOGGED_ATTEMPT) {
+                        LOG.warn(
+                                "The takeover of container {} waits for the witness: {}",
+                                containerId,
+                                failure.getMessage());
                     }
                     tasks.sleep(PositionWriter.RETRY_DELAY);
                 }

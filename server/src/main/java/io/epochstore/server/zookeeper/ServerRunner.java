@@ -79,8 +79,7 @@ final class ServerRunner {
                 Thread.ofPlatform().name("zookeeper-purge").daemon().factory());
         try {
             restoreInitialSnapshot();
-            var _ = purger.scheduleWithFixedDelay(
-                    this::purgeLogs, PURGE_INTERVAL_SECONDS, PURGE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+            var _ = purger.scheduleWithFixedDelay(this::purgeLogs, 0, PURGE_INTERVAL_SECONDS, TimeUnit.SECONDS);
             if (config.isDistributed()) {
                 ensembleMember.runFromConfig(config);
             } else {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.net.HostAndPort;
 import io.epochstore.server.zookeeper.EmbeddedZooKeeper.Ensemble;
+import java.io.File;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Files;
@@ -53,6 +54,30 @@ class EmbeddedZooKeeperTest {
         server.close();
 
         assertThatCode(server::awaitTermination).doesNotThrowAnyException();
+    }
+
+    /** Each start writes a snapshot. */
+    @Test
+    @Timeout(120)
+    void oldSnapshotsArePurgedAndNoWriteIsLost() throws Exception {
+        int startCount = 7;
+        for (int index = 0; index < startCount; index++) {
+            try (EmbeddedZooKeeper server = startStandalone(EPHEMERAL_ADDRESS, "server");
+                    CuratorFramework client = startClient(server)) {
+                client.create().forPath("/parent-" + index);
+            }
+        }
+
+        try (EmbeddedZooKeeper server = startStandalone(EPHEMERAL_ADDRESS, "server");
+                CuratorFramework client = startClient(server)) {
+            assertThat(client.getChildren().forPath("/"))
+                    .filteredOn(name -> name.startsWith("parent-"))
+                    .hasSize(startCount);
+            File dataDirectory = directory.resolve("server/data/version-2").toFile();
+            while (dataDirectory.list((_, name) -> name.startsWith("snapshot.")).length > 4) {
+                Thread.sleep(50);
+            }
+        }
     }
 
     @Test
