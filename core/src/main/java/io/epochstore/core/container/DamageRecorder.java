@@ -1,8 +1,8 @@
 package io.epochstore.core.container;
 
 import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.KnownDamageRow;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.write.checkpoint.Urgency;
@@ -39,12 +39,7 @@ final class DamageRecorder {
         Map<ChunkKey, KnownDamageRow> current = new LinkedHashMap<>();
         context.damage().getDamage().objects().stream()
                 .flatMap(object -> ChunkKey.parse(object.key()).stream())
-                // A takeover reads the epoch records that it needs, and a retryable failure proves no damage.
-                .filter(key -> !(key instanceof EpochKey))
-                .filter(key -> context.damage()
-                        .findFailure(key)
-                        .filter(CorruptObjectException::isRetryable)
-                        .isEmpty())
+                .filter(this::isRecordable)
                 .forEach(key -> current.put(
                         key, new KnownDamageRow(key, context.damage().getRanges(key.format()))));
         if (current.equals(previous) || !lastWrite.isDone()) {
@@ -59,5 +54,17 @@ final class DamageRecorder {
                     .filter(row -> !row.equals(previous.get(row.key())))
                     .forEach(transaction.rows()::putKnownDamage);
         });
+    }
+
+    /**
+     * A takeover reads the epoch records that it needs, and a retryable failure proves no damage. A store that refuses to read
+     * a table may also refuse the PUT of the row, which would end the epoch.
+     */
+    private boolean isRecordable(ChunkKey key) {
+        return !(key instanceof EpochKey)
+                && context.damage()
+                        .findFailure(key)
+                        .filter(failure -> !failure.isRetryable() && !(failure.isRefused() && key instanceof TableKey))
+                        .isPresent();
     }
 }
