@@ -119,8 +119,7 @@ class HealthScenarioTest {
 
                     assertThat(scheduler.await(latency)).isLessThan(Duration.ofSeconds(30));
                     assertThat(run.getFirstSegmentOwner()).isNotIn(victims);
-                    assertThat(run.waitUntil(() -> listReducedNodes(run).containsAll(victims)))
-                            .isTrue();
+                    scheduler.sleep(Duration.ofSeconds(15));
                     assertThat(listReducedNodes(run)).hasSameElementsAs(victims);
                     run.getCluster().getStore().setFaultInjector(_ -> new StoreFault.None());
                 })));

@@ -148,6 +148,11 @@ final class SimulatedCluster {
         formatVersion = version;
     }
 
+    /** Assigns the node hosts to three zones in turn. Other hosts have no zone. */
+    String getZone(String host) {
+        return nodeHosts.contains(host) ? "zone-" + nodeHosts.indexOf(host) % 3 : "";
+    }
+
     List<String> getNodeHosts() {
         return nodeHosts;
     }
