@@ -6,6 +6,7 @@
   node's first heartbeat.
 - **Fix.** A founder takes the members without a session, which it has just waited for, as silent. Three unanswered polls through ZooKeeper confirm that.
 - **Cost.** A running member without a session that gives the founder no answer for 2 s is failed over 0.6 s later, instead of 5 s later.
+- **Second fix.** A paused controller that was not live yet, because its crashed predecessor still was, cost those 5 s too. Another schedule of the same test showed it, with 33 s.
 - **Still open.** Five such pauses exceed 30 s. The first wait was not shortened, because it keeps a node on a copy of the store from founding the cluster
   during a short pause. No timeout bounds the sum for any number of faults.
 - **Successive crashes.** The logs of a model tester's calls of 44 s show the same sum. All three nodes were killed, then the first to serve, then all three

@@ -17,6 +17,7 @@ import io.epochstore.server.heartbeat.PeerHealth;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -139,8 +140,11 @@ public final class ClusterAgent implements AutoCloseable {
     private void recordSilenceBeforeFounding() {
         ClusterView view = coordinator.getView();
         if (view.assignment().getStoreIdentity().getFounder().getIncarnation() == self) {
-            view.getLiveMembers().stream()
-                    .mapToLong(entry -> entry.getMember().getIncarnation())
+            // The controller is not live while the failure of its node's previous process is unconfirmed.
+            LongStream.concat(
+                            LongStream.of(view.assignment().getController()),
+                            view.getLiveMembers().stream()
+                                    .mapToLong(entry -> entry.getMember().getIncarnation()))
                     .filter(member -> !view.registrations().containsKey(member))
                     .forEach(detector::recordEarlierSilence);
         }

@@ -69,7 +69,8 @@ final class SimulatedNode {
         String address = SimulatedCluster.getAddress(endpoint.host());
         this.member = Member.newBuilder()
                 .setIncarnation(environment.random().nextLong(1, Long.MAX_VALUE))
-                .setNodeId(nodeId).setZone(cluster.getZone(endpoint.host()))
+                .setNodeId(nodeId)
+                .setZone(cluster.getZone(endpoint.host()))
                 .setClientAddress(address)
                 .setPeerAddress(address)
                 .setFormatVersion(cluster.getFormatVersion())
