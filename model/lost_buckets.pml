@@ -3,7 +3,7 @@
  * Each MUTANT_* flag removes one rule of docs/buckets.md, and must violate the assertion:
  *   MUTANT_RETIRED_BUCKET_VOTES   a takeover counts the answers of retired buckets
  *   MUTANT_LOST_TAIL_UNREPORTED   a repair trusts the end of the log in the last surviving bucket
- * Code: owner is EpochLog; successor is EpochRecovery, or else LogSalvage and SurvivingSlots. */
+ * Code: owner is EpochLog; successor is EpochRecovery, or else SurvivingLog and SurvivingSlots. */
 
 #define LOG_WRITES 2
 #define ABSENT 0

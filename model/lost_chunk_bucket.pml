@@ -4,7 +4,7 @@
  *   MUTANT_LOST_JOURNAL_BUCKET_IS_EMPTY   a takeover takes the retired bucket for an empty journal
  *   MUTANT_LOST_JOURNAL_UNREPORTED        a repair does so, and leaves the segments open
  *   UNSAFE_LOST_BUCKET_ACCEPTS_PUTS       the operator has not denied PUTs
- * Code: owner is EpochLog and JournalWriter; successor is EpochRecovery, or else JournalSalvage and LogSalvage. */
+ * Code: owner is EpochLog and JournalWriter; successor is EpochRecovery, or else SurvivingJournal and SurvivingLog. */
 
 #define LOG_WRITES 3
 

@@ -5,7 +5,7 @@
  *   MUTANT_LOST_TAIL_UNREPORTED       a repair leaves the segments open, so that offsets are reused
  *   MUTANT_ONE_COPY_UNCONFIRMED       a commit does not read the journal's fence
  *   MUTANT_IGNORE_JOURNAL_FENCE       a journal record commits without that read, and may have replaced a seal
- * Code: owner is EpochLog, CommitProtocol and JournalWriter; successor is EpochRecovery, or else JournalSalvage and LogSalvage. */
+ * Code: owner is EpochLog, CommitProtocol and JournalWriter; successor is EpochRecovery, or else SurvivingJournal and SurvivingLog. */
 
 #define LOG_WRITES 3
 

@@ -1,8 +1,8 @@
 /* The operator reports the record of epoch 2 as lost, although nobody has claimed that epoch and the owner of epoch 1
- * still runs. A contender may claim epoch 2 at any time. The repair builds epoch 3 from the log that it has read.
- * The assertion: epoch 3 holds every acknowledged append, also those that are acknowledged after its commit.
+ * still runs. A contender may claim epoch 2 at any time. The repair builds the next history from the log that it has read.
+ * The assertion: that history holds every acknowledged append, also those that are acknowledged after its commit.
  * Each MUTANT_* or UNSAFE_* flag removes one rule of docs/fsck.md and must violate the assertion.
- * Code: repair is JournalSalvage and LogSalvage; owner is LogWriter; contender is Takeover. */
+ * Code: repair is Diagnosis, SurvivingJournal and SurvivingLog; owner is LogWriter; contender is Takeover. */
 
 #define SLOTS 4
 #define FREE 0
@@ -45,7 +45,7 @@ active proctype repair() {
   seal_log(repaired_end);
 #endif
   atomic { if :: epoch_record == FREE -> epoch_record = PLACEHOLDER :: else fi };
-  /* After a lost race the repair checks the container again, and finds the record intact. */
+  /* After a lost race the repair continues from the contender's epoch, as in terminal_record.pml. */
 #ifdef UNSAFE_REPAIR_IGNORES_CONTENDER
   committed = 1
 #else

@@ -6,7 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.protocol.Routing;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -47,10 +50,58 @@ class RepairEndToEndTest {
             assertThat(summary.at("/repairs/0/lostRanges/0/key").textValue()).isEqualTo(key);
             assertThat(runCommand(0, "segment", "append", "truck", input, server))
                     .contains("at offset 10");
-            assertThat(runCommand(0, "fsck", store)).contains(loss, "QUARANTINED " + key);
+            assertThat(runCommand(0, "fsck", store)).contains(loss);
+            assertThat(runCommand(0, "repair", "status", store)).startsWith("PINNED container");
             assertThat(runCommand(0, "repair", store)).startsWith("Repaired 0 of 4 containers");
             runCommand(ExitCodes.INVALID_INPUT, "repair", "--container=4", store);
             runCommand(ExitCodes.INVALID_INPUT, "repair", "--object=truck", store);
+        }
+    }
+
+    @Test
+    void recoversASegmentWhoseTablesAreLost(@TempDir Path directory) throws InterruptedException, IOException {
+        String input =
+                Files.writeString(directory.resolve("input"), "0123456789").toString();
+        try (RunningCluster cluster = RunningCluster.start(directory, 1);
+                S3Stores stores = cluster.openStores()) {
+            String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
+            String store = "--store=" + cluster.processes().getStoreUri();
+            long segmentId = parseJson(runCommand(0, "segment", "create", "truck", "--json", server))
+                    .get("segmentId")
+                    .longValue();
+            runCommand(0, "segment", "append", "truck", input, server);
+            runCommand(0, "container", "collect", "--all", server);
+            String prefix = ChunkKey.formatContainerPrefix(Routing.getContainerOfName("truck", 4));
+            stores.getRetryingStore()
+                    .delete(stores.getRetryingStore().list(prefix, null).objects().stream()
+                            .map(ListPage.Entry::key)
+                            .filter(key -> key.contains("/table/"))
+                            .toList());
+
+            assertThat(runCommand(0, "repair", store))
+                    .contains("LOST+FOUND NO_SEGMENT stored id " + segmentId, "10 bytes in lost+found");
+            runCommand(ExitCodes.FAILURE, "repair", "release", store);
+            String file = runCommand(0, "repair", "export", "--output-directory=" + directory.resolve("found"), store)
+                    .strip();
+            assertThat(Path.of(file)).hasContent("0123456789");
+            runCommand(ExitCodes.NOT_FOUND, "repair", "adopt", Long.toString(segmentId + Format.MAX_CONTAINERS), store);
+            runCommand(ExitCodes.INVALID_INPUT, "repair", "--dry-run", "adopt", "--all", store);
+            assertThat(runCommand(0, "repair", store, "adopt", Long.toString(segmentId)))
+                    .contains("Adopted 1 segments");
+
+            String name = parseJson(runCommand(0, "repair", "status", "--json", store))
+                    .at("/suspendedSegments/0/name")
+                    .textValue();
+            assertThat(runCommand(0, "segment", "info", name, server)).contains("id=" + segmentId, "suspended=true");
+            runCommand(ExitCodes.CONFLICT, "segment", "append", name, input, server);
+            runCommand(ExitCodes.NOT_FOUND, "repair", "resolve", "--reopen", "truck", store);
+            runCommand(ExitCodes.INVALID_INPUT, "repair", "resolve", name, store);
+            assertThat(runCommand(0, "repair", "resolve", "--reopen", name, store))
+                    .contains("RENEWED segment " + segmentId);
+
+            assertThat(runCommand(0, "segment", "append", name, input, server)).contains("at offset 10");
+            assertThat(runCommand(0, "repair", "release", store)).contains("Released 1 containers");
+            assertThat(runCommand(0, "repair", "status", store)).startsWith("Nothing is suspended");
         }
     }
 

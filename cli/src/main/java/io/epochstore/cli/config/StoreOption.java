@@ -3,6 +3,7 @@ package io.epochstore.cli.config;
 import io.epochstore.objectstore.s3.StoreUri;
 import java.util.List;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
 
 /** The {@code --store} option of the commands that access the object store directly. */
 public final class StoreOption {
@@ -10,6 +11,7 @@ public final class StoreOption {
             names = "--store",
             required = true,
             paramLabel = "URI",
+            scope = ScopeType.INHERIT,
             description = "Comma-separated s3://bucket[/prefix][?endpoint=URL&region=NAME].")
     private String uris;
 

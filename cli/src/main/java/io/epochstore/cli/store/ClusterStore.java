@@ -1,5 +1,6 @@
 package io.epochstore.cli.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.cli.config.StoreOption;
@@ -22,6 +23,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -84,11 +86,6 @@ public record ClusterStore(
         createOwnership().verifyWritable(buckets.getRecord());
     }
 
-    /** See {@link StoreOwnership#hasOneAcceptedCopy}. */
-    boolean hasOneAcceptedCopy() {
-        return createOwnership().hasOneAcceptedCopy();
-    }
-
     private StoreOwnership createOwnership() {
         return new StoreOwnership(cluster, stores.getRetryingBuckets(), stores::openBucket, environment);
     }
@@ -103,6 +100,15 @@ public record ClusterStore(
 
     Optional<ClusterRecord> readIntent() {
         return ClusterRecord.readIntent(stores.getRetryingBuckets().getFirst());
+    }
+
+    /** Returns the distinct {@code containerIds}, or all containers if that is absent. */
+    List<Integer> selectContainers(Optional<List<Integer>> containerIds) {
+        int count = cluster.containerCount();
+        List<Integer> selected =
+                containerIds.orElseGet(() -> IntStream.range(0, count).boxed().toList());
+        selected.forEach(id -> checkArgument(id >= 0 && id < count, "container %s is outside 0 to %s", id, count - 1));
+        return selected.stream().distinct().toList();
     }
 
     ContainerStore openContainer(int containerId) {

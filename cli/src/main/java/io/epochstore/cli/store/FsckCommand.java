@@ -80,9 +80,11 @@ public final class FsckCommand implements Callable<Integer> {
         if (json) {
             output.println(fields.toPrettyString());
         } else {
-            fields.remove(List.of("problems", "lostRanges", "quarantine"));
+            fields.remove(List.of("problems", "lostRanges", "suspendedSegments", "lostAndFound", "quarantine"));
             fields.properties().forEach(field -> output.printf("%-21s %s%n", field.getKey(), field.getValue()));
             report.lostRanges().forEach(range -> output.println(ReportLines.formatLostRange(range)));
+            report.suspendedSegments().forEach(segment -> output.println(ReportLines.formatSuspendedSegment(segment)));
+            report.lostAndFound().forEach(entry -> output.println(ReportLines.formatLostAndFoundEntry(entry)));
             report.quarantine().forEach(object -> output.println(ReportLines.formatQuarantinedObject(object)));
             report.problems().forEach(problem -> output.println(ReportLines.formatProblem(problem)));
         }

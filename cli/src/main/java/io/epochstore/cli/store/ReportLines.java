@@ -1,9 +1,11 @@
 package io.epochstore.cli.store;
 
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.repair.RepairReport;
+import io.epochstore.core.tools.repair.UnresolvedItems;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,54 +27,91 @@ final class ReportLines {
         return "QUARANTINED %s: %s".formatted(object.key(), object.reason());
     }
 
+    static String formatSuspendedSegment(FsckReport.SuspendedSegment segment) {
+        return "SUSPENDED segment %d '%s': %sa truncation beyond offset %d, the deletion or another change may be lost%s"
+                .formatted(
+                        segment.segmentId(),
+                        segment.name(),
+                        segment.unproved() == Suspension.APPENDS
+                                ? "appends from offset " + segment.length() + " on, writer sequences, "
+                                : "",
+                        segment.startOffset(),
+                        formatRetention(segment.retention()));
+    }
+
+    static String formatLostAndFoundEntry(FsckReport.LostAndFoundEntry entry) {
+        return "LOST+FOUND %s stored id %d%s: offsets %d to %d, in %s"
+                .formatted(
+                        entry.reason(),
+                        entry.storedId(),
+                        entry.name().isEmpty() ? "" : " '" + entry.name() + "'",
+                        entry.startOffset(),
+                        entry.endOffset(),
+                        entry.key());
+    }
+
+    static String formatUnresolvedItems(UnresolvedItems items) {
+        List<String> lines = new ArrayList<>();
+        items.suspendedSegments().forEach(segment -> lines.add(formatSuspendedSegment(segment)));
+        items.lostAndFound().forEach(entry -> lines.add(formatLostAndFoundEntry(entry)));
+        if (items.pinned()) {
+            lines.add(formatPin(items.containerId()));
+        }
+        return String.join(System.lineSeparator(), lines);
+    }
+
     static String formatRepair(RepairReport report) {
         List<String> lines = new ArrayList<>();
-        lines.add("Container %d %s%s"
+        lines.add("Container %d %s%s%s"
                 .formatted(
                         report.containerId(),
                         report.dryRun() ? "would be repaired" : "is repaired",
-                        report.epoch() == 0 ? "" : ", with %d bytes copied".formatted(report.copiedBytes())));
+                        report.createdSeals().isEmpty() ? ", with %d bytes copied".formatted(report.copiedBytes()) : "",
+                        report.recoveredBytes() == 0
+                                ? ""
+                                : " and %d lost bytes recovered".formatted(report.recoveredBytes())));
         report.damagedObjects().forEach(problem -> lines.add(formatProblem(problem)));
         report.createdSeals().forEach(key -> lines.add("CREATED " + key + ": a permanent seal"));
         report.lostRanges().forEach(range -> lines.add(formatLostRange(range)));
-        report.uncertainSegments().forEach(segment -> lines.add(formatUncertainSegment(segment)));
+        report.suspendedSegments().forEach(segment -> lines.add(formatSuspendedSegment(segment)));
         if (report.segmentsMayBeMissing()) {
             lines.add("UNCERTAIN container " + report.containerId()
                     + ": a segment is lost if only a damaged object recorded it");
         }
-        report.quarantinedObjects().forEach(object -> lines.add(formatQuarantinedObject(object)));
-        report.releasedObjects().forEach(key -> lines.add("RELEASED " + key + ": the collector will delete it"));
+        report.lostAndFound().forEach(entry -> lines.add(formatLostAndFoundEntry(entry)));
+        report.resolvedSegments()
+                .forEach(segment -> lines.add("RESOLVED segment %d '%s' at length %d%s"
+                        .formatted(
+                                segment.segmentId(),
+                                segment.name(),
+                                segment.length(),
+                                formatRetention(segment.retention()))));
+        report.renewedSegments()
+                .forEach(segment ->
+                        lines.add("RENEWED segment %d '%s': its id is %d from now on, and the old one ends at offset %d"
+                                .formatted(
+                                        segment.previousId(),
+                                        segment.name(),
+                                        segment.segmentId(),
+                                        segment.forkLength())));
+        if (report.createdSeals().isEmpty()) {
+            lines.add(
+                    report.released()
+                            ? "RELEASED container " + report.containerId()
+                                    + ": the audit and the collector delete what no segment references"
+                            : formatPin(report.containerId()));
+        }
         return String.join(System.lineSeparator(), lines);
     }
 
-    private static String formatUncertainSegment(RepairReport.UncertainSegment segment) {
-        List<String> facts = new ArrayList<>();
-        if (segment.nameLost()) {
-            facts.add("its name is lost");
-        }
-        if (segment.tailUncertain()) {
-            facts.add("appends from offset " + segment.length() + " on may be lost");
-        }
-        if (segment.startUncertain()) {
-            facts.add("a deletion, or a truncation beyond offset " + segment.startOffset() + ", may be lost");
-        }
-        if (segment.assumedTruncatedBytes() > 0) {
-            facts.add("no chunk holds offsets %d to %d, which were truncated or are lost"
-                    .formatted(segment.startOffset() - segment.assumedTruncatedBytes(), segment.startOffset()));
-        }
-        if (segment.writersUncertain()) {
-            facts.add("writer sequences may be outdated");
-        }
-        if (segment.sealedByRepair()) {
-            facts.add("sealed");
-        }
-        RetentionPolicy retention = segment.clearedRetention();
-        if (RetentionPolicy.KEEP_ALL.equals(retention)) {
-            facts.add("a retention policy may be lost");
-        } else if (retention != null) {
-            facts.add("retention cleared (last known: maxAgeMillis=%d maxSizeBytes=%d)"
-                    .formatted(retention.maxAgeMillis(), retention.maxSizeBytes()));
-        }
-        return "UNCERTAIN segment %d '%s': %s".formatted(segment.segmentId(), segment.name(), String.join("; ", facts));
+    private static String formatPin(int containerId) {
+        return "PINNED container " + containerId + ": its earlier objects stay until 'epochstore repair release'";
+    }
+
+    private static String formatRetention(RetentionPolicy retention) {
+        return retention.equals(RetentionPolicy.KEEP_ALL)
+                ? ""
+                : " (last known retention: maxAgeMillis=%d maxSizeBytes=%d)"
+                        .formatted(retention.maxAgeMillis(), retention.maxSizeBytes());
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.core.history;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.format.journal.EpochEnd;
 import io.epochstore.core.format.journal.EpochPlacement;
@@ -19,12 +20,14 @@ import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.HistoryBoundary;
 import io.epochstore.core.recovery.HistoryLink;
+import io.epochstore.core.recovery.Inheritance;
 import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.state.segment.Snapshot;
@@ -32,6 +35,8 @@ import io.epochstore.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -188,7 +193,9 @@ public final class NewHistory {
                         base.parentEpoch(),
                         renewal.includesAll(),
                         ImmutableLongArray.copyOf(forked.stream().mapToLong(SegmentRow::segmentId)),
-                        ImmutableLongArray.copyOf(forked.stream().mapToLong(SegmentRow::length))),
+                        ImmutableLongArray.copyOf(forked.stream().mapToLong(SegmentRow::length)),
+                        Optional.of(new Inheritance(
+                                history, isImport(), store.rereadOnFailure(() -> computeOffsetLimits(snapshot))))),
                 renewal.includesAll() ? EpochRecord.ALL_SLOTS : base.accountedLogEnd());
         return new HistoryReport(
                 store.containerId(),
@@ -202,6 +209,18 @@ public final class NewHistory {
                                 segment.length(),
                                 segment.lastCommitTimeMillis()))
                         .toList());
+    }
+
+    /** See {@link Inheritance#offsetLimits}. */
+    private static ImmutableSortedMap<Long, Long> computeOffsetLimits(Snapshot snapshot) {
+        SortedMap<Long, Long> limits = new TreeMap<>();
+        snapshot.tables().scanLostAndFound().forEach(row -> limits.put(row.segmentId(), Long.MAX_VALUE));
+        snapshot.scanSegments()
+                .filter(segment -> !segment.isDeleted())
+                .forEach(segment -> limits.put(
+                        segment.segmentId(),
+                        segment.suspension() == Suspension.APPENDS ? Long.MAX_VALUE : segment.length()));
+        return ImmutableSortedMap.copyOfSorted(limits);
     }
 
     /** Returns {@code baseTables}, followed by level-0 chunks with the new rows. */

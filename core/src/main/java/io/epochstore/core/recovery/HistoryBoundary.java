@@ -81,6 +81,38 @@ public final class HistoryBoundary {
         }
     }
 
+    /**
+     * Where the epochs of a container end.
+     *
+     * @param lastEpoch the last epoch that has a state, or 0
+     * @param isUnfinished whether an attempt has ended its history, and none has committed the next
+     * @param isImport whether that attempt imports a copy
+     */
+    public record End(long lastEpoch, boolean isUnfinished, boolean isImport) {}
+
+    /** Returns what {@link #endHistory} would find. Needs no intact object of the container, and writes nothing. */
+    public static End findEnd(ContainerStore store, Environment environment) {
+        EpochSearch.ChainEnd end = new EpochSearch(store, environment.scheduler()).findChainEnd();
+        return new End(end.lastEpoch(), end.freeEpoch() != end.lastEpoch() + 1, end.renewsAllIds());
+    }
+
+    /** Returns whether a later history has renewed or suspended all segments, so that no loss in {@code epoch} can reuse an offset. */
+    public static boolean isVoided(ContainerStore store, long epoch) {
+        return readFirstRecords(store).stream()
+                .anyMatch(
+                        first -> first.getKey().epoch() > epoch && first.getAccountedLogEnd() == EpochRecord.ALL_SLOTS);
+    }
+
+    /** Returns whether {@code slot} is the first one of an ended history that the next history does not account for. */
+    public static boolean isAccountedLogEnd(ContainerStore store, LogKey slot) {
+        return readFirstRecords(store).stream()
+                .filter(first -> first.getKey().epoch() > slot.epoch())
+                .limit(1)
+                .anyMatch(next -> slot.epoch() >= next.historyLink().parentEpoch()
+                        && slot.offset()
+                                == (slot.epoch() == next.historyLink().parentEpoch() ? next.getAccountedLogEnd() : 0));
+    }
+
     /** Returns the intact first epoch records of the histories that have been started, in ascending order of epoch. */
     public static List<EpochRecord> readFirstRecords(ContainerStore store) {
         return new HistoryRecords(store)

@@ -4,6 +4,7 @@ import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.HistoryRecords;
+import java.util.Optional;
 
 /**
  * What the terminal record of a history, or the first record of the next, states about the boundary.
@@ -13,13 +14,15 @@ import io.epochstore.core.format.layout.HistoryRecords;
  * @param renewsAllIds in a terminal record, this binds every later attempt to start the next history
  * @param forkedSegmentIds in a first record, the stored ids of the renewed segments. The tables have a second copy
  * @param forkLengths one for each of {@code forkedSegmentIds}
+ * @param inheritance present in a first record
  */
 public record HistoryLink(
         long nextFirstEpoch,
         long parentEpoch,
         boolean renewsAllIds,
         ImmutableLongArray forkedSegmentIds,
-        ImmutableLongArray forkLengths) {
+        ImmutableLongArray forkLengths,
+        Optional<Inheritance> inheritance) {
     static final HistoryLink NONE = ofTerminalRecord(new HistoryRecords.Start(0, 0, /* renewsAllIds= */ false, 0));
 
     static HistoryLink ofTerminalRecord(HistoryRecords.Start start) {
@@ -28,7 +31,8 @@ public record HistoryLink(
                 start.endedEpoch(),
                 start.renewsAllIds(),
                 ImmutableLongArray.of(),
-                ImmutableLongArray.of());
+                ImmutableLongArray.of(),
+                Optional.empty());
     }
 
     HistoryRecords.Start toStart() {
@@ -41,6 +45,8 @@ public record HistoryLink(
         for (int index = 0; index < forkedSegmentIds.length(); index++) {
             writer.writeVarLong(forkedSegmentIds.get(index)).writeVarLong(forkLengths.get(index));
         }
+        writer.writeBoolean(inheritance.isPresent());
+        inheritance.ifPresent(inherited -> inherited.writeTo(writer));
     }
 
     static HistoryLink readFrom(BinaryReader reader) {
@@ -53,6 +59,12 @@ public record HistoryLink(
             segmentIds.add(reader.readVarLong());
             lengths.add(reader.readVarLong());
         }
-        return new HistoryLink(nextFirstEpoch, parentEpoch, renewsAllIds, segmentIds.build(), lengths.build());
+        return new HistoryLink(
+                nextFirstEpoch,
+                parentEpoch,
+                renewsAllIds,
+                segmentIds.build(),
+                lengths.build(),
+                reader.readBoolean() ? Optional.of(Inheritance.readFrom(reader)) : Optional.empty());
     }
 }

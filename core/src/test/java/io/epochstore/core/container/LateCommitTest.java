@@ -8,7 +8,6 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.EpochKey;
-import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.repair.Repair;
 import io.epochstore.core.tools.repair.RepairOptions;
 import io.epochstore.objectstore.ObjectStore;
@@ -161,8 +160,13 @@ class LateCommitTest {
         ObjectStore objects = cluster.store.connect("repair", cluster.environment, cluster.allocator);
         BucketDirectory directory = openDirectory.apply(objects, cluster.environment);
         cluster.sleepMillis(1000);
-        var options = new RepairOptions(FsckOptions.FULL, List.of(), false, false);
-        new Repair(objects, directory, TestCluster.CLUSTER, cluster.environment, options, _ -> TestCluster.CONTAINER_ID)
+        new Repair(
+                        objects,
+                        directory,
+                        TestCluster.CLUSTER,
+                        cluster.environment,
+                        RepairOptions.DEFAULT,
+                        _ -> TestCluster.CONTAINER_ID)
                 .repairContainers(List.of(TestCluster.CONTAINER_ID), _ -> {});
     }
 

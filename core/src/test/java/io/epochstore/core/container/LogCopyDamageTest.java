@@ -240,7 +240,7 @@ class LogCopyDamageTest {
             owner.close();
             cluster.sleepMillis(1000);
             cluster.clearFaults();
-            cluster.getObjects().remove(SECOND_RECORD);
+            cluster.getObjects().keySet().removeIf(key -> key.equals(SECOND_RECORD) || key.equals("c3/E2/journal/O1"));
 
             cluster.injectFault(request -> request.key().endsWith("E1/log/O2.b3"), TRANSIENT_FAILURE);
             assertThatThrownBy(() -> cluster.repairContainer(buckets)).hasMessageContaining("does not answer");
@@ -333,7 +333,7 @@ class LogCopyDamageTest {
             Container next = cluster.openContainer("next");
             assertThat(cluster.readAll(next, writer)).isIn(ownerRuns ? List.of("one", "onetwo") : List.of("one"));
             assertThat(pending.state()).isNotEqualTo(Future.State.SUCCESS);
-            assertThat(cluster.openStoredSegment("a").getSegment().sealed()).isTrue();
+            assertThat(cluster.openStoredSegment("a").getSegment().suspended()).isTrue();
             Writer later = cluster.createSegment(next, "b");
             assertThat(cluster.append(next, later.newAppend(1, "new"))).isZero();
         });
@@ -567,7 +567,7 @@ class LogCopyDamageTest {
             Container next = retireAndRepair(cluster, buckets, owner, lostBuckets);
 
             assertThat(cluster.readAll(next, writer)).isEqualTo("onetwo");
-            assertThat(cluster.openStoredSegment("a").getSegment().sealed()).isTrue();
+            assertThat(cluster.openStoredSegment("a").getSegment().suspended()).isTrue();
         });
     }
 
@@ -610,7 +610,7 @@ class LogCopyDamageTest {
             Container next = retireAndRepair(cluster, buckets, second, List.of(1));
 
             assertThat(cluster.readAll(next, writer)).isEqualTo("one");
-            assertThat(cluster.openStoredSegment("a").getSegment().sealed()).isTrue();
+            assertThat(cluster.openStoredSegment("a").getSegment().suspended()).isTrue();
         });
     }
 

@@ -7,11 +7,14 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
@@ -20,6 +23,7 @@ import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.IntPredicate;
@@ -99,6 +103,7 @@ class LostChunkBucketTest {
                 blocked.close();
             }
             cluster.repairContainer(buckets);
+            cluster.adoptLostAndFound(buckets);
             paused.complete(null);
             cluster.sleepMillis(10_000);
 
@@ -108,12 +113,12 @@ class LostChunkBucketTest {
             owner.close();
             Container next = cluster.openContainer("next");
             assertThat(cluster.readText(next, writer.segmentId(), 0, 3)).isEqualTo("one");
-            assertCompleteOrSealed(cluster, next, writer, 3 + checkpointCount);
-            assertCompleteOrSealed(cluster, next, lastWriter, isAcknowledged ? 15 : 9);
+            assertCompleteOrSuspended(cluster, next, writer, 3 + checkpointCount);
+            assertCompleteOrSuspended(cluster, next, lastWriter, isAcknowledged ? 15 : 9);
             if (losesJournal) {
                 // No object shows how many checkpoints the journal had.
                 assertThat(cluster.await(next.getSegmentInfo(writer.segmentId()))
-                                .sealed())
+                                .suspended())
                         .isTrue();
             }
             if (keepsNames) {
@@ -211,7 +216,7 @@ class LostChunkBucketTest {
             assertThat(cluster.readAll(next, writer)).isEqualTo(expectedText.toString());
             assertThat(cluster.openStoredSegment("a").getSegment().segmentId()).isEqualTo(writer.segmentId());
             // The bucket may have lost its last slots together with its identity.
-            assertThat(cluster.await(next.getSegmentInfo(writer.segmentId())).sealed())
+            assertThat(cluster.await(next.getSegmentInfo(writer.segmentId())).suspended())
                     .isEqualTo(losesJournal);
             assertThat(runFsck(cluster, buckets).problems()).isEmpty();
         });
@@ -244,6 +249,8 @@ class LostChunkBucketTest {
                     buckets.retireLostChunkBucket(2);
 
                     cluster.repairContainer(buckets);
+                    cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b2"));
+                    cluster.adoptLostAndFound(buckets);
 
                     Container next = cluster.openContainer("next");
                     CompletableFuture<String> read =
@@ -252,6 +259,42 @@ class LostChunkBucketTest {
                     String expectedText = "x".repeat(appendCount);
                     assertThat(read).isCompletedWithValue(expectedText);
                 });
+    }
+
+    /** The bucket's obsolete tables bind the name that the first repair has replaced. */
+    @Test
+    void retiredBucketThatAnswersOnlyAfterARepairCostsNoSegmentInTheNext() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 1);
+            buckets.addChunkBucket();
+            Container owner = openWithJournalIn(cluster, bucket -> bucket != 2);
+            Writer writer = cluster.createSegment(owner, "a");
+            for (int sequence = 1; sequence <= 6; sequence++) {
+                cluster.append(owner, writer.newAppend(sequence, "x"));
+                cluster.await(owner.checkpointNow());
+            }
+            cluster.append(owner, writer.newAppend(7, "y"));
+            owner.close();
+            cluster.sleepMillis(1000);
+            Map<String, byte[]> retiredObjects =
+                    Map.copyOf(Maps.filterKeys(cluster.getObjects(), key -> key.endsWith(".b2")));
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b2") || key.contains("/table/"));
+            buckets.retireLostChunkBucket(2);
+            cluster.repairContainer(buckets);
+            cluster.getObjects().putAll(retiredObjects);
+            TableKey tableKey = cluster.createInspector().getVersion().journal().tables().stream()
+                    .filter(table -> Table.ofKey(table.firstKey()) == Table.COUNTERS && table.level() > 0)
+                    .findFirst()
+                    .orElseThrow()
+                    .key();
+            cluster.getObjects().remove(tableKey.format());
+
+            cluster.repairContainer(buckets);
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b2"));
+            cluster.adoptLostAndFound(buckets);
+
+            assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("xxxxxxy");
+        });
     }
 
     @Test
@@ -295,7 +338,7 @@ class LostChunkBucketTest {
 
             Container next = cluster.openContainer("next");
             assertThat(cluster.readAll(next, writer)).isEqualTo("one");
-            assertCompleteOrSealed(cluster, next, writer, 6);
+            assertCompleteOrSuspended(cluster, next, writer, 6);
         });
     }
 
@@ -327,9 +370,10 @@ class LostChunkBucketTest {
         return release;
     }
 
-    private static void assertCompleteOrSealed(TestCluster cluster, Container container, Writer writer, long length) {
+    private static void assertCompleteOrSuspended(
+            TestCluster cluster, Container container, Writer writer, long length) {
         var row = cluster.await(container.getSegmentInfo(writer.segmentId()));
-        if (!row.sealed()) {
+        if (!row.suspended()) {
             assertThat(row.length()).isEqualTo(length);
         }
     }

@@ -162,8 +162,10 @@ class RestoreTest {
 
             assertThat(cluster.readAll(startWithoutEvidence(cluster, /* restoreAccepted= */ true), writer))
                     .startsWith("restored;".repeat(3));
-            assertThat(cluster.openStoredSegment("truck").getSegment().sealed() || hasRepairSeal)
-                    .isTrue();
+            assertThat(cluster.openStoredSegment("truck").getSegment())
+                    .matches(
+                            info -> info.suspended() || hasRepairSeal || info.length() == (successorAppends ? 33 : 27),
+                            "suspended or complete");
         });
     }
 
@@ -216,6 +218,7 @@ class RestoreTest {
             Container unrepaired = startWithoutEvidence(cluster, /* restoreAccepted= */ true);
             cluster.sleepMillis(10_000);
             cluster.repairContainer(buckets);
+            cluster.adoptLostAndFound(buckets);
             unrepaired.close();
 
             assertThat(cluster.readAll(startWithoutEvidence(cluster, /* restoreAccepted= */ true), writer))

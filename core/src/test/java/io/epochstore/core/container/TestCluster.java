@@ -36,6 +36,7 @@ import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
 import io.epochstore.core.tools.inspect.StoredSegment;
+import io.epochstore.core.tools.repair.Decision;
 import io.epochstore.core.tools.repair.Repair;
 import io.epochstore.core.tools.repair.RepairOptions;
 import io.epochstore.core.witness.SimulatedWitness;
@@ -174,10 +175,18 @@ final class TestCluster {
     }
 
     void repairContainer(SimulatedBuckets buckets) {
+        runRepair(buckets, RepairOptions.DEFAULT);
+    }
+
+    /** Makes suspended segments of the bytes in lost+found. */
+    void adoptLostAndFound(SimulatedBuckets buckets) {
+        runRepair(buckets, RepairOptions.DEFAULT.withDecision(new Decision.Adopt(_ -> true)));
+    }
+
+    private void runRepair(SimulatedBuckets buckets, RepairOptions options) {
         ObjectStore objects = store.connect("repair", environment, allocator);
         MonitoredBuckets directory = buckets.openDirectory(objects, environment);
         sleepMillis(1000);
-        var options = new RepairOptions(FsckOptions.FULL, List.of(), false, false);
         new Repair(directory.openRetryingStore(), directory, CLUSTER, environment, options, _ -> CONTAINER_ID)
                 .repairContainers(List.of(CONTAINER_ID), _ -> {});
     }

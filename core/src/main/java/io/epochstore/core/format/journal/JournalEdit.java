@@ -5,7 +5,6 @@ import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /** One change to a {@link JournalState}. An edit that drops a chunk's last reference also marks it, so none can leak. */
 public sealed interface JournalEdit {
@@ -51,24 +50,7 @@ public sealed interface JournalEdit {
      *
      * @param sizeBytes the total size of those chunks, for metrics
      */
-    record AdvanceLog(long epoch, long offset, long sizeBytes) implements JournalEdit {
-        /**
-         * Returns edits without an effect that repeat the checkpoint in {@code edits}, if any. A log is collected only after the
-         * record that has them, so the loss of one record does not hide where the checkpoint ended.
-         */
-        static List<JournalEdit> buildRepetitions(List<JournalEdit> edits) {
-            return edits.stream()
-                    .flatMap(edit -> edit instanceof AdvanceLog advance && !advance.isRepetition()
-                            ? Stream.<JournalEdit>of(new AdvanceLog(advance.epoch, advance.offset, 0))
-                            : Stream.empty())
-                    .toList();
-        }
-
-        /** Returns whether this edit only states where the live log of the previous version starts. */
-        public boolean isRepetition() {
-            return sizeBytes == 0;
-        }
-    }
+    record AdvanceLog(long epoch, long offset, long sizeBytes) implements JournalEdit {}
 
     /** States that a majority of the log buckets have stored each slot of this epoch below {@code offset}. */
     record CommitLog(long offset) implements JournalEdit {}

@@ -1,6 +1,7 @@
 package io.epochstore.core.format.journal;
 
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.objectstore.ByteRange;
@@ -16,6 +17,13 @@ public sealed interface JournalRecord {
     record Delta(List<JournalEdit> edits, long timeMillis) implements JournalRecord {
         public Delta {
             edits = List.copyOf(edits);
+        }
+
+        /** Returns the edits of the previous record, which a record repeats from format 6 on. */
+        public Optional<List<JournalEdit>> findPreviousEdits() {
+            return !edits.isEmpty() && edits.getFirst() instanceof JournalEdit.RepeatPreviousRecord previous
+                    ? Optional.of(previous.edits())
+                    : Optional.empty();
         }
 
         /** Returns the claim that this record confirms. Only the first slot has one, from format 3 on. */

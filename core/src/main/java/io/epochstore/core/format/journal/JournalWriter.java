@@ -1,6 +1,7 @@
 package io.epochstore.core.format.journal;
 
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.Fences;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.SlotWriter;
@@ -154,10 +155,12 @@ public final class JournalWriter {
     }
 
     private JournalState writeRecord(List<Submission> batch) {
-        List<JournalEdit> edits = Stream.concat(
-                        repeatedEdits.stream(), batch.stream().flatMap(submission -> submission.edits().stream()))
+        List<JournalEdit> newEdits = batch.stream()
+                .flatMap(submission -> submission.edits().stream())
                 .toList();
-        repeatedEdits = JournalEdit.AdvanceLog.buildRepetitions(edits);
+        List<JournalEdit> edits =
+                Stream.concat(repeatedEdits.stream(), newEdits.stream()).toList();
+        repeatedEdits = List.of(new JournalEdit.RepeatPreviousRecord(newEdits));
         long timeMillis = store.getTimeMillis(environment.clock());
         JournalState newState = state.applyEdits(edits, timeMillis);
         JournalKey key = newState.getJournalKey(newState.offset());

@@ -102,6 +102,13 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
     }
 
     /** A slot is named without its bucket, so that all its copies have the same bytes. */
+    /** Returns the format version of the envelope {@code bytes}. */
+    public static int readVersion(ChunkKey key, byte[] bytes) {
+        BinaryReader reader = BinaryReader.verifyChecksum(key.format(), bytes, 0, readLength(key.format(), bytes));
+        reader.skipBytes(PREFIX_BYTES);
+        return reader.readVarInt();
+    }
+
     private static String formatName(ChunkKey key) {
         return (key instanceof LogKey || key instanceof JournalKey ? key.inBucket(ChunkKey.HASHED) : key).format();
     }

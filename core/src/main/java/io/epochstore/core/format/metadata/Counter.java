@@ -13,7 +13,7 @@ public enum Counter {
     /** With {@link #PACK_HEAD_OFFSET}, the key below which there is no pack row. */
     PACK_HEAD_EPOCH(5),
     PACK_HEAD_OFFSET(6),
-    /** The end of the latest {@link CheckpointRange}. Formats 1 to 4 lack it. */
+    /** The {@linkplain LogPositions position} after the latest checkpoint, which shows a repair that the log has lost its end. Formats 1 to 4 lack it. */
     CHECKPOINT_END(7),
     /** The number of garbage rows. */
     GARBAGE_CHUNKS(10),

@@ -55,6 +55,7 @@ public record DecodedRow(
             case PINS -> codec.decodePin(row);
             case PINNED_KEYS -> codec.decodePinnedKey(row);
             case KNOWN_DAMAGE -> KnownDamageRow.decode(codec, row);
+            case LOST_AND_FOUND -> codec.decodeLostAndFound(row);
             case EXTENTS -> codec.decodeExtent(row);
             case DAMAGED_EXTENTS -> codec.decodeDamagedExtent(row);
         };

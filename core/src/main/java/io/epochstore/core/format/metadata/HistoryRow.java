@@ -30,30 +30,35 @@ public record HistoryRow(
     }
 
     Row encode() {
-        return new Row(
-                Table.HISTORIES.encodeKey(firstEpoch),
-                new BinaryWriter()
-                        .writeVarLong(parentEpoch)
-                        .writeVarLong(firstSerial)
-                        .writeVarLong(serialShift)
-                        .writeBoolean(renewsAllIds)
-                        .writeLong(startTimeMillis)
-                        .toByteArray());
+        var value = new BinaryWriter();
+        writeTo(value);
+        return new Row(Table.HISTORIES.encodeKey(firstEpoch), value.toByteArray());
     }
 
     static HistoryRow decode(RowCodec codec, Row row) {
-        return codec.decodeValue(row, value -> readFrom(value, Table.decodeField(row.getKey(), 0)));
+        return codec.decodeValue(row, value -> {
+            HistoryRow history = readFrom(value, Table.decodeField(row.getKey(), 0));
+            var _ = TaggedFields.readFrom(value);
+            return history;
+        });
     }
 
-    private static HistoryRow readFrom(BinaryReader value, long firstEpoch) {
-        var history = new HistoryRow(
+    /** Writes all fields but {@code firstEpoch}. */
+    public void writeTo(BinaryWriter writer) {
+        writer.writeVarLong(parentEpoch)
+                .writeVarLong(firstSerial)
+                .writeVarLong(serialShift)
+                .writeBoolean(renewsAllIds)
+                .writeLong(startTimeMillis);
+    }
+
+    public static HistoryRow readFrom(BinaryReader reader, long firstEpoch) {
+        return new HistoryRow(
                 firstEpoch,
-                value.readVarLong(),
-                value.readVarLong(),
-                value.readVarLong(),
-                value.readBoolean(),
-                value.readLong());
-        var _ = TaggedFields.readFrom(value);
-        return history;
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readBoolean(),
+                reader.readLong());
     }
 }

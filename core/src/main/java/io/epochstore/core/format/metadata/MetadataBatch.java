@@ -223,6 +223,14 @@ public final class MetadataBatch extends MetadataView {
         putCounter(Counter.PACK_HEAD_OFFSET, key.offset());
     }
 
+    public void putLostAndFound(LostAndFoundRow row) {
+        changes.put(row.encode());
+    }
+
+    public void deleteQuarantine(ChunkKey key) {
+        changes.delete(QuarantineRow.encodeKey(key));
+    }
+
     public void putQuarantine(QuarantineRow row) {
         changes.put(row.encode());
     }
@@ -317,10 +325,9 @@ public final class MetadataBatch extends MetadataView {
                 scanGarbage().findFirst().map(GarbageRow::sequence).orElseGet(() -> getCounter(Counter.GARBAGE_TAIL)));
     }
 
-    /** Records the {@link CheckpointRange} from the previous checkpoint up to slot {@code logOffset} of {@code epoch}. */
+    /** Records that the rows cover the log up to slot {@code logOffset} of {@code epoch}. */
     public void putCheckpointEnd(long epoch, long logOffset) {
-        changes.delete(CheckpointRange.encodeStartKey(getCounter(Counter.CHECKPOINT_END)));
-        putCounter(Counter.CHECKPOINT_END, CheckpointRange.computePosition(epoch, logOffset));
+        putCounter(Counter.CHECKPOINT_END, LogPositions.computePosition(epoch, logOffset));
     }
 
     private void addToGarbageTotals(int chunkCount, long sizeBytes) {

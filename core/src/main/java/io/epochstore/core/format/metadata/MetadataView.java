@@ -360,6 +360,11 @@ public sealed class MetadataView permits MetadataBatch {
         return rows.get(QuarantineRow.encodeKey(key)).isPresent();
     }
 
+    /** Scans lost+found by segment id and offset. */
+    public Stream<LostAndFoundRow> scanLostAndFound() {
+        return scanTable(Table.LOST_AND_FOUND).map(codec::decodeLostAndFound);
+    }
+
     public Stream<QuarantineRow> scanQuarantine() {
         return scanTable(Table.QUARANTINE).map(codec::decodeQuarantine);
     }

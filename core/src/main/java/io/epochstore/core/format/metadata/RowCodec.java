@@ -343,6 +343,10 @@ public final class RowCodec {
         return decodeValue(row, value -> QuarantineRow.readFrom(value, containerId));
     }
 
+    public LostAndFoundRow decodeLostAndFound(Row row) {
+        return decodeValue(row, value -> LostAndFoundRow.readFrom(row.getKey(), value, containerId));
+    }
+
     public PinRow decodePin(Row row) {
         return decodeValue(row, value -> PinRow.readFrom(row.getKey(), value, containerId));
     }

@@ -125,6 +125,7 @@ public record SegmentRow(
     /** Copies a row with some fields changed, so that callers are independent of the other fields. */
     public static final class Builder {
         private final SegmentRow base;
+        private String name;
         private State state;
         private long startOffset;
         private long length;
@@ -135,6 +136,7 @@ public record SegmentRow(
 
         private Builder(SegmentRow base) {
             this.base = base;
+            name = base.name;
             state = base.state;
             startOffset = base.startOffset;
             length = base.length;
@@ -142,6 +144,11 @@ public record SegmentRow(
             lastCommitTimeMillis = base.lastCommitTimeMillis;
             retentionVersion = base.retentionVersion;
             suspension = base.suspension;
+        }
+
+        public Builder setName(String newName) {
+            name = newName;
+            return this;
         }
 
         public Builder setState(State newState) {
@@ -179,7 +186,7 @@ public record SegmentRow(
         public SegmentRow build() {
             return new SegmentRow(
                     base.segmentId,
-                    base.name,
+                    name,
                     base.creationToken,
                     state,
                     startOffset,

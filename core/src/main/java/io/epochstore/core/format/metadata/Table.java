@@ -37,6 +37,7 @@ public enum Table {
     ATTRIBUTE_EXPIRIES(17),
     PINS(20),
     PINNED_KEYS(21),
+    LOST_AND_FOUND(22),
     KNOWN_DAMAGE(25);
 
     private static final List<Table> ALL = List.of(values());

@@ -96,6 +96,18 @@ public final class Auditor {
         }
     }
 
+    /** Returns {@code storedState} with the request of an audit of all keys, which the next owner runs. */
+    public static byte[] addFullAudit(Optional<byte[]> storedState, long token) {
+        AuditState state = storedState
+                .map(AuditState::decode)
+                .orElseGet(() -> new AuditState(List.of(), new Rotation(null, 0, Progress.NONE), AuditRequests.NONE));
+        return new AuditState(
+                        state.stages(),
+                        state.rotation(),
+                        state.requests().addRequest(token, Format.FIRST_EPOCH, Format.FIRST_EPOCH))
+                .encode();
+    }
+
     private Duration runPass() {
         Optional<AuditState> stored = readState();
         AuditState state = stored.orElseGet(this::createState);

@@ -8,6 +8,7 @@ import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.Format;
@@ -23,6 +24,7 @@ import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.recovery.EpochRecord;
+import io.epochstore.objectstore.ByteRange;
 import io.epochstore.runtime.Scheduler;
 import java.util.List;
 import java.util.Optional;
@@ -179,13 +181,26 @@ public final class KeyClassifier {
             return _ -> false;
         }
         Optional<EpochRecord> successor = EpochRecord.readIfIntact(store, epoch + 1);
-        if (successor.isPresent()) {
+        if (successor.isPresent() && !successor.get().isTerminal()) {
             return successor.get()::isPermanent;
         }
-        // A restored store may lack the records of earlier histories, whose owners the start of a history has fenced.
+        // No record names the seals with which a repair has ended a history, and a restored store may lack earlier
+        // records.
         return Format.isSameHistory(epoch, journal.epoch())
                 ? _ -> true
-                : slot -> slot instanceof JournalKey && slot.offset() == JournalState.FIRST_SLOT;
+                : slot -> (slot instanceof JournalKey && slot.offset() == JournalState.FIRST_SLOT) || isSeal(slot);
+    }
+
+    /** Any content is longer than a seal. */
+    private boolean isSeal(SystemChunkKey slot) {
+        return store.objects()
+                .read(slot.format(), ByteRange.of(0, 1))
+                .map(content -> {
+                    try (content) {
+                        return content.objectSize() == Envelope.encodeSeal(store.clusterId(), slot).length;
+                    }
+                })
+                .orElse(false);
     }
 
     /** Returns whether a repair has accepted the loss of the record after {@code epoch}. A read would report it as new damage. */

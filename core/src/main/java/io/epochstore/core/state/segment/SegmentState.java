@@ -97,8 +97,9 @@ public final class SegmentState {
         }
     }
 
+    /** Returns false while the length at which the segment was sealed is unproved. */
     public boolean isSealed() {
-        return row.state() == SegmentRow.State.SEALED;
+        return row.state() == SegmentRow.State.SEALED && row.suspension() != Suspension.APPENDS;
     }
 
     public Suspension getSuspension() {

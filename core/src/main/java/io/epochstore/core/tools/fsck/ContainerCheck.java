@@ -64,6 +64,10 @@ record ContainerCheck(CheckContext context, boolean findsLeaks, Consumer<List<Fs
                         .filter(row -> !row.permanent())
                         .toList())
                 .forEach(findings::addQuarantinedObject);
+        context.inspector().runQuery(FsckReport.SuspendedSegment::listIn).forEach(findings::addSuspendedSegment);
+        context.inspector()
+                .runQuery(version -> version.metadata().scanLostAndFound().toList())
+                .forEach(findings::addLostAndFoundEntry);
         new ListingCheck(context).verifyMarks();
 
         findings.addToTotal(Total.SEGMENTS, segments.size());

@@ -8,6 +8,7 @@ import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.PackRow;
 import io.epochstore.core.format.metadata.SegmentRow;
@@ -60,7 +61,14 @@ final class ExtentCheck {
         losses.stream()
                 .filter(range -> range.endOffset() > segment.startOffset())
                 .forEach(range -> context.findings()
-                        .addLostRange(FsckReport.LostRange.of(range, segment.name(), segment.startOffset())));
+                        .addLostRange(FsckReport.LostRange.of(range, segment.name(), segment.startOffset())
+                                .withSegmentId(toPublicId(range.segmentId()))));
+    }
+
+    private long toPublicId(long storedId) {
+        return inspector
+                .runQuery(version -> Lineage.load(version.journal(), version.metadata()))
+                .toPublicId(storedId);
     }
 
     private void verifyPages(long segmentId, long startOffset, List<Damage.DamagedRange> losses) {

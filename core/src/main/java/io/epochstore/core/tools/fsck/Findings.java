@@ -2,6 +2,7 @@ package io.epochstore.core.tools.fsck;
 
 import com.google.common.collect.Maps;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.metadata.LostAndFoundRow;
 import io.epochstore.core.format.metadata.QuarantineRow;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Total;
@@ -23,6 +24,8 @@ final class Findings {
     private final Queue<Problem> problems = new ConcurrentLinkedQueue<>();
     private final Set<String> damagedKeys = ConcurrentHashMap.newKeySet();
     private final Queue<FsckReport.LostRange> lostRanges = new ConcurrentLinkedQueue<>();
+    private final Queue<FsckReport.SuspendedSegment> suspendedSegments = new ConcurrentLinkedQueue<>();
+    private final Queue<FsckReport.LostAndFoundEntry> lostAndFound = new ConcurrentLinkedQueue<>();
     private final Queue<FsckReport.QuarantinedObject> quarantine = new ConcurrentLinkedQueue<>();
     private volatile long maxProblemsPerType = FsckReport.MAX_PROBLEMS_PER_TYPE;
     private volatile FsckCheckpoint checkpoint;
@@ -48,6 +51,8 @@ final class Findings {
         }
         other.problems().forEach(problem -> damagedKeys.add(problem.subject()));
         lostRanges.addAll(other.lostRanges());
+        suspendedSegments.addAll(other.suspendedSegments());
+        lostAndFound.addAll(other.lostAndFound());
         quarantine.addAll(other.quarantine());
     }
 
@@ -60,6 +65,8 @@ final class Findings {
                 Maps.transformValues(problemCounts, AtomicLong::get),
                 List.copyOf(problems),
                 List.copyOf(lostRanges),
+                List.copyOf(suspendedSegments),
+                List.copyOf(lostAndFound),
                 List.copyOf(quarantine));
     }
 
@@ -94,6 +101,14 @@ final class Findings {
 
     void addLostRange(FsckReport.LostRange range) {
         lostRanges.add(range);
+    }
+
+    void addSuspendedSegment(FsckReport.SuspendedSegment segment) {
+        suspendedSegments.add(segment);
+    }
+
+    void addLostAndFoundEntry(LostAndFoundRow row) {
+        lostAndFound.add(FsckReport.LostAndFoundEntry.of(row));
     }
 
     void addQuarantinedObject(QuarantineRow row) {
@@ -134,6 +149,8 @@ final class Findings {
                 lostRanges.stream()
                         .sorted(Comparator.comparingLong(FsckReport.LostRange::segmentId))
                         .toList(),
+                List.copyOf(suspendedSegments),
+                List.copyOf(lostAndFound),
                 quarantine.stream()
                         .sorted(Comparator.comparing(FsckReport.QuarantinedObject::key))
                         .toList(),

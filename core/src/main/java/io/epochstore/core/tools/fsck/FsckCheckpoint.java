@@ -12,6 +12,8 @@ public record FsckCheckpoint(
         Map<Problem.Type, Long> problemCounts,
         List<Problem> problems,
         List<FsckReport.LostRange> lostRanges,
+        List<FsckReport.SuspendedSegment> suspendedSegments,
+        List<FsckReport.LostAndFoundEntry> lostAndFound,
         List<FsckReport.QuarantinedObject> quarantine) {
 
     /** The phases of a check, in order. */
@@ -70,12 +72,22 @@ public record FsckCheckpoint(
         problemCounts = Map.copyOf(problemCounts);
         problems = List.copyOf(problems);
         lostRanges = List.copyOf(lostRanges);
+        suspendedSegments = List.copyOf(suspendedSegments);
+        lostAndFound = List.copyOf(lostAndFound);
         quarantine = List.copyOf(quarantine);
     }
 
     /** Returns the checkpoint of a check that has not started. */
     public static FsckCheckpoint createInitial(int containerId) {
         return new FsckCheckpoint(
-                containerId, Position.atStartOf(Phase.METADATA), Map.of(), Map.of(), List.of(), List.of(), List.of());
+                containerId,
+                Position.atStartOf(Phase.METADATA),
+                Map.of(),
+                Map.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of());
     }
 }

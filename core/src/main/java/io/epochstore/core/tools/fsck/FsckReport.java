@@ -1,7 +1,13 @@
 package io.epochstore.core.tools.fsck;
 
 import io.epochstore.core.api.Damage;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.metadata.Lineage;
+import io.epochstore.core.format.metadata.LostAndFoundRow;
 import io.epochstore.core.format.metadata.QuarantineRow;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.format.metadata.Suspension;
+import io.epochstore.core.tools.inspect.ContainerInspector;
 import java.util.List;
 
 /**
@@ -12,7 +18,9 @@ import java.util.List;
  * @param retainedBytes the bytes of all segments from their start offsets on, {@code lostBytes} included
  * @param storedBytes the size of all listed objects; the next three components are parts of it
  * @param lostRanges the retained ranges that a repair has recorded as lost; they are no problems
- * @param quarantine the objects that a repair has quarantined and that can be released; they are no problems
+ * @param suspendedSegments the segments that await {@code repair resolve}; they are no problems
+ * @param lostAndFound the bytes that a repair could give to no segment; they are no problems
+ * @param quarantine the objects that the quarantine keeps and that can be released; they are no problems
  * @param problems up to {@link #MAX_PROBLEMS_PER_TYPE} of each type; the counts are exact
  * @param segments the segments that are not deleted, by container and id; empty in the report of {@link Fsck#resume}
  */
@@ -34,6 +42,8 @@ public record FsckReport(
         long logBytes,
         long lostBytes,
         List<LostRange> lostRanges,
+        List<SuspendedSegment> suspendedSegments,
+        List<LostAndFoundEntry> lostAndFound,
         List<QuarantinedObject> quarantine,
         List<Problem> problems,
         long segmentCount,
@@ -54,6 +64,63 @@ public record FsckReport(
                     range.endOffset(),
                     range.key());
         }
+
+        public LostRange withSegmentId(long newId) {
+            return new LostRange(newId, name, startOffset, endOffset, key);
+        }
+    }
+
+    /**
+     * A segment whose latest state a repair could not prove.
+     *
+     * @param retention the last known policy, which is not applied
+     */
+    public record SuspendedSegment(
+            long segmentId,
+            String name,
+            long startOffset,
+            long length,
+            Suspension unproved,
+            RetentionPolicy retention) {
+        public static SuspendedSegment of(SegmentRow row, Lineage lineage) {
+            return new SuspendedSegment(
+                    lineage.toPublicId(row.segmentId()),
+                    row.name(),
+                    row.startOffset(),
+                    row.length(),
+                    row.suspension(),
+                    row.retention());
+        }
+
+        /** Reads the rows alone, since no log operation changes a suspended segment. Blocks. */
+        public static List<SuspendedSegment> listIn(ContainerInspector.Version version) {
+            Lineage lineage = Lineage.load(version.journal(), version.metadata());
+            return lineage.isRoot()
+                    ? List.of()
+                    : version.metadata()
+                            .scanSegments(0)
+                            .filter(SegmentRow::isSuspended)
+                            .map(row -> of(row, lineage))
+                            .toList();
+        }
+
+        public SuspendedSegment withSegmentId(long newId) {
+            return new SuspendedSegment(newId, name, startOffset, length, unproved, retention);
+        }
+    }
+
+    /** A {@link LostAndFoundRow}. */
+    public record LostAndFoundEntry(
+            long storedId, String name, long startOffset, long endOffset, String key, LostAndFoundRow.Reason reason) {
+        public static LostAndFoundEntry of(LostAndFoundRow row) {
+            return new LostAndFoundEntry(
+                    row.segmentId(),
+                    row.name(),
+                    row.startOffset(),
+                    row.endOffset(),
+                    row.key().format(),
+                    row.reason());
+        }
     }
 
     /** An object that neither the audit nor the collector removes. */
@@ -65,6 +132,8 @@ public record FsckReport(
 
     public FsckReport {
         lostRanges = List.copyOf(lostRanges);
+        suspendedSegments = List.copyOf(suspendedSegments);
+        lostAndFound = List.copyOf(lostAndFound);
         quarantine = List.copyOf(quarantine);
         problems = List.copyOf(problems);
         segments = List.copyOf(segments);

@@ -6,124 +6,112 @@ import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
-import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
-import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.recovery.EpochRecord;
+import io.epochstore.core.recovery.HistoryBoundary;
 import io.epochstore.core.recovery.LossProof;
-import io.epochstore.core.recovery.SupersededEpoch;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
-import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The damage that a check finds in one container, together with that which the operator reports. Methods block. */
 final class Diagnosis {
     private final RepairContext context;
     private final ContainerStore store;
+    private final FsckReport report;
+    private final HistoryBoundary.End end;
     private final Map<ChunkKey, Problem> damage = new LinkedHashMap<>();
 
-    /** The keys that follow the recovered state. The store cannot show whether they were lost or never written. */
-    private final Set<ChunkKey> firstFreeKeys;
+    /** The reported keys whose loss no stored object shows. */
+    private final List<ChunkKey> reportedLosses;
 
-    /** The slots at which superseded epochs end, although their owners had committed them. */
-    private final Set<SystemChunkKey> lostEnds = new LinkedHashSet<>();
+    /** The slots at which superseded epochs end, although a later slot proves that their owners had committed them. */
+    private final Set<SystemChunkKey> provedLostEnds;
 
-    private final Optional<ChunkKey> unrecordedJournalEnd;
-    private final boolean complete;
-    private final boolean releasesQuarantine;
     private boolean inconsistentRows;
 
-    /** Checks the container. An owner that still writes refutes a reported key, so {@code isUnchanged} must accept the first free keys. */
-    Diagnosis(RepairContext context, Fsck check, RepairOptions options, Predicate<Set<ChunkKey>> isUnchanged) {
+    Diagnosis(RepairContext context, Fsck check, ReportedKeys reportedKeys) {
         this.context = context;
-        this.store = context.getStore();
-        FsckReport report = check.findDamage(context.getContainerId(), options.reportedKeys());
-        complete = report.incompleteContainers() == 0;
-        releasesQuarantine = options.releaseQuarantine() && !report.quarantine().isEmpty();
+        store = context.getStore();
+        report = check.findDamage(context.getContainerId(), reportedKeys.getKeys());
+        end = HistoryBoundary.findEnd(store, context.getEnvironment());
         for (Problem problem : report.problems()) {
             context.confirmDamage(problem.subject());
             ChunkKey.parse(problem.subject())
                     .ifPresentOrElse(key -> damage.put(key, problem), () -> inconsistentRows = true);
         }
-        boolean reported = options.reportedKeys().stream().anyMatch(key -> key.containerId() == store.containerId());
-        firstFreeKeys = reported || !damage.isEmpty() ? findFirstFreeKeys(options.reportedKeys()) : Set.of();
-        unrecordedJournalEnd = findUnrecordedJournalEnd();
-        unrecordedJournalEnd.ifPresent(key -> damage.putIfAbsent(
-                key,
-                new Problem(
-                        Problem.Type.MISSING,
-                        key.format(),
-                        "a record from this one on held the intent of a stored chunk")));
-        findLostEnds(options.reportedKeys());
-        boolean unchanged = isUnchanged.test(firstFreeKeys);
-        options.reportedKeys().stream()
-                .filter(key -> (unchanged && firstFreeKeys.contains(key)) || lostEnds.contains(key))
-                .forEach(key -> damage.putIfAbsent(
-                        key, new Problem(Problem.Type.MISSING, key.format(), "the operator reported it")));
+        // A takeover names the first epoch of an unfinished history, which is no lost object.
+        damage.keySet()
+                .removeIf(key -> key.epoch() > end.lastEpoch() && !Format.isSameHistory(key.epoch(), end.lastEpoch()));
+        provedLostEnds = damage.keySet().stream()
+                .flatMap(key -> LossProof.asSlot(key).stream())
+                .filter(this::isPermanentSeal)
+                .filter(seal -> LossProof.findFirst(store, seal, LossProof.listSlotsAbove(store, seal))
+                        .isPresent())
+                .collect(Collectors.toSet());
+        reportedLosses = reportedKeys.findLostKeys(context, end).stream()
+                .filter(key -> !damage.containsKey(key))
+                .toList();
+        reportedLosses.forEach(
+                key -> damage.put(key, new Problem(Problem.Type.MISSING, key.format(), "the operator reported it")));
     }
 
     /** Returns whether the check reached every object. */
     boolean isComplete() {
-        return complete;
-    }
-
-    boolean hasInconsistentRows() {
-        return inconsistentRows;
+        return report.incompleteContainers() == 0;
     }
 
     boolean needsRebuild() {
-        return !damage.isEmpty() || inconsistentRows || releasesQuarantine;
+        return !damage.isEmpty() || inconsistentRows || end.isUnfinished();
     }
 
-    /** Returns false if an ordinary takeover could overlook a missing object, and record an end below it. */
-    boolean isTakeoverLossless() {
-        return unrecordedJournalEnd.isEmpty() && damage.keySet().stream().noneMatch(firstFreeKeys::contains);
+    /** Returns whether an earlier repair has left bytes unserved that an object could still supply. */
+    boolean lacksBytes() {
+        return !report.lostRanges().isEmpty()
+                || !report.suspendedSegments().isEmpty()
+                || !report.lostAndFound().isEmpty();
     }
 
-    /** Returns the first free journal slot if its record is lost. Without a placeholder, a takeover would seal that slot. */
-    Optional<ChunkKey> findLostJournalEnd() {
-        return firstFreeKeys.stream()
-                .filter(key -> key instanceof JournalKey && damage.containsKey(key))
-                .findFirst()
-                .or(() -> unrecordedJournalEnd);
-    }
-
-    /** Returns the damaged log chunks of the latest epoch, which its owner may have in memory, and the reported free keys. */
+    /** Returns the keys that a running owner may still write, and the damaged log chunks that it may have in memory. */
     Set<ChunkKey> findKeysThatAnOwnerResolves() {
         return damage.keySet().stream()
-                .filter(key -> key instanceof LogKey ? !store.isSuperseded(key.epoch()) : firstFreeKeys.contains(key))
+                .filter(key -> !end.isUnfinished()
+                        && key.epoch() >= end.lastEpoch()
+                        && (key instanceof LogKey || reportedLosses.contains(key)))
                 .collect(Collectors.toSet());
     }
 
+    /** Passes the damage to the context, and occupies the key of a reported epoch record, so that its epoch counts as claimed. */
     void recordDamage() {
-        lostEnds.forEach(context::addLostEnd);
+        Stream.concat(provedLostEnds.stream(), reportedLosses.stream().flatMap(key -> LossProof.asSlot(key).stream()))
+                .forEach(context::addLostEnd);
         damage.forEach((key, problem) -> context.addDamage(
                 problem.type() == Problem.Type.MISSING
                         ? CorruptObjectException.forMissingObject(key, problem.detail())
                         : new CorruptObjectException(key, problem.detail())));
+        context.checkMissingObjects();
+        reportedLosses.stream().filter(EpochKey.class::isInstance).forEach(context::createPlaceholder);
     }
 
-    /** Creates each missing permanent seal again, which needs no new epoch, and returns the problems that this solves. */
+    /** Creates each missing permanent seal again, which needs no new history, and returns the problems that this solves. */
     List<Problem> createMissingSeals() {
         List<Problem> solved = new ArrayList<>();
         damage.forEach((key, problem) -> {
             if (problem.type() == Problem.Type.MISSING
                     && key instanceof SystemChunkKey slot
-                    && !lostEnds.contains(slot)
+                    && !provedLostEnds.contains(slot)
+                    && !reportedLosses.contains(slot)
                     && isPermanentSeal(slot)
                     && tryCreateSeal(slot)) {
                 solved.add(problem);
@@ -133,42 +121,12 @@ final class Diagnosis {
         return solved;
     }
 
-    /** Returns the end of the journal if lost records have checkpointed and collected the missing log chunks. */
-    private Optional<ChunkKey> findUnrecordedJournalEnd() {
-        boolean lacksLogChunk = damage.entrySet().stream()
-                .anyMatch(entry ->
-                        entry.getKey() instanceof LogKey && entry.getValue().type() == Problem.Type.MISSING);
-        return lacksLogChunk ? UnrecordedChunks.findInLatestEpoch(context).findLostRecord(store) : Optional.empty();
-    }
-
-    private void findLostEnds(List<ChunkKey> reportedKeys) {
-        damage.keySet().stream()
-                .flatMap(key -> LossProof.asSlot(key).stream())
-                .filter(this::isPermanentSeal)
-                .filter(end -> context.readEpochRecord(end.epoch() + 1)
-                        .filter(EpochRecord::isSkipped)
-                        .isEmpty())
-                .filter(end -> LossProof.findFirst(store, end, LossProof.listSlotsAbove(store, end))
-                        .isPresent())
-                .forEach(lostEnds::add);
-        for (ChunkKey key : reportedKeys) {
-            if (key instanceof LogKey slot
-                    && slot.containerId() == store.containerId()
-                    && !damage.containsKey(slot)
-                    && store.isSuperseded(slot.epoch())
-                    && SupersededEpoch.read(store, slot.epoch())
-                            .filter(epoch -> epoch.isRepairableLogEnd(slot, JournalSalvage.findLatestEpoch(context)))
-                            .isPresent()) {
-                lostEnds.add(slot);
-            }
-        }
-    }
-
     private boolean isPermanentSeal(SystemChunkKey key) {
-        return (key instanceof JournalKey || key instanceof LogKey)
-                && store.isSuperseded(key.epoch())
-                && context.readEpochRecord(key.epoch() + 1)
-                        .filter(successor -> successor.getPermanentSeals().contains(key))
+        return LossProof.asSlot(key).isPresent()
+                && key.epoch() < end.lastEpoch()
+                && EpochRecord.readIfIntact(store, key.epoch() + 1)
+                        .filter(successor -> !successor.isSkipped()
+                                && successor.getPermanentSeals().contains(key))
                         .isPresent();
     }
 
@@ -181,29 +139,5 @@ final class Diagnosis {
                         .readBytes(key.format(), ByteRange.all())
                         .filter(stored -> Arrays.equals(stored, seal))
                         .isPresent();
-    }
-
-    private Set<ChunkKey> findFirstFreeKeys(List<ChunkKey> reportedKeys) {
-        try {
-            ContainerInspector.Version version =
-                    new ContainerInspector(store, context.getEnvironment(), new BlockCache(0)).getVersion();
-            var nextRecord = new EpochKey(store.containerId(), version.journal().epoch() + 1);
-            return nextRecord.epoch() == Format.FIRST_EPOCH
-                    ? Set.of(nextRecord)
-                    : Set.of(nextRecord, version.getJournalEnd(), version.getLogEnd());
-        } catch (CorruptObjectException unrecoverable) {
-            // Without its last records, a journal lists chunks that their owner has collected.
-            return reportedKeys.stream()
-                    .filter(key -> !damage.containsKey(key) && isFreeJournalSlot(key))
-                    .collect(Collectors.toSet());
-        }
-    }
-
-    /** Returns whether {@code key} follows the last stored slot of the latest journal. */
-    private boolean isFreeJournalSlot(ChunkKey key) {
-        return key instanceof JournalKey slot
-                && slot.containerId() == store.containerId()
-                && !store.isSuperseded(slot.epoch())
-                && SurvivingSlots.listJournal(context, slot.epoch()).isListedEnd(slot);
     }
 }

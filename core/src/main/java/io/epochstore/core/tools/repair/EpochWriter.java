@@ -2,7 +2,6 @@ package io.epochstore.core.tools.repair;
 
 import com.google.common.collect.Iterators;
 import io.epochstore.core.format.chunk.ChunkBuilder;
-import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
@@ -18,7 +17,6 @@ import io.epochstore.core.format.table.Row;
 import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.format.table.TableView;
-import io.epochstore.core.tools.inspect.RangeReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -28,14 +26,11 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Writes the chunks of the epoch that a repair is about to claim. In a dry run it writes nothing. Not thread-safe.
+ * Writes the chunks of the epoch that a repair is about to claim. A dry run only reads their sources. Not thread-safe.
  *
- * <p>These chunks have no intent. Nobody collects the keys of an epoch before it is claimed, and if another contender claims
- * it, they are orphans. Their numbers start at a random value beyond any that an owner uses, so contenders share no key.
+ * <p>These chunks have no intent. The epoch is random, and nobody collects its keys before it is claimed.
  */
 final class EpochWriter {
-    private static final long MAX_FIRST_NUMBER = 1L << 56;
-
     /** Larger copies are written one at a time, which bounds the memory. */
     private static final int MAX_PARALLEL_COPY_BYTES = 16 << 20;
 
@@ -50,7 +45,7 @@ final class EpochWriter {
     private final TableStore tableStore;
     private final List<Copy> copies = new ArrayList<>();
     private final List<TableChunkDescriptor> tables = new ArrayList<>();
-    private long nextNumber;
+    private long nextNumber = Format.MIN_REPAIR_CHUNK_NUMBER;
     private long copiedBytes;
 
     EpochWriter(RepairContext context, long epoch, TableSettings settings) {
@@ -58,11 +53,17 @@ final class EpochWriter {
         this.epoch = epoch;
         tableStore =
                 new TableStore(context.getStore(), context.getEnvironment().scheduler(), new BlockCache(0), settings);
-        nextNumber = context.getEnvironment().random().nextLong(Format.MIN_REPAIR_CHUNK_NUMBER, MAX_FIRST_NUMBER);
     }
 
-    /** Returns the changes to an empty tree. */
-    MetadataBatch newBatch() {
+    long getEpoch() {
+        return epoch;
+    }
+
+    /** Abandons the chunks of any earlier attempt, and returns the changes to an empty tree. */
+    MetadataBatch startTables() {
+        copies.clear();
+        tables.clear();
+        copiedBytes = 0;
         return new MetadataView(context.getContainerId(), tableStore.openView(List.of())).newBatch();
     }
 
@@ -81,11 +82,9 @@ final class EpochWriter {
     /** Consumes {@code extents}, and writes them and the copies that were scheduled meanwhile. Blocks. */
     void writeExtents(Iterator<ExtentRow> extents) {
         writeRows(Iterators.transform(extents, RowCodec::encodeExtent));
-        if (!context.isDryRun()) {
-            context.forEachInParallel(
-                    copies.stream().filter(Predicate.not(Copy::isLarge)).toList(), this::writeCopy);
-            copies.stream().filter(Copy::isLarge).forEach(this::writeCopy);
-        }
+        context.forEachPayloadInParallel(
+                copies.stream().filter(Predicate.not(Copy::isLarge)).toList(), this::writeCopy);
+        copies.stream().filter(Copy::isLarge).forEach(this::writeCopy);
     }
 
     /** Writes {@code otherRows}, which has no extent, and returns all table chunks as one sorted run. Blocks. */
@@ -115,23 +114,16 @@ final class EpochWriter {
     }
 
     private void writeCopy(Copy copy) {
-        List<ByteBuf> slices = context.mapInParallel(copy.parts(), part -> Unpooled.wrappedBuffer(readPart(part)));
+        List<ByteBuf> slices =
+                context.mapPayloadsInParallel(copy.parts(), part -> Unpooled.wrappedBuffer(context.readSource(part)));
+        if (context.isDryRun()) {
+            return;
+        }
         try (var builder = new ChunkBuilder(context.getStore(), copy.key(), UnpooledByteBufAllocator.DEFAULT)) {
             int length = builder.addExtent(copy.key().segmentId(), copy.key().startOffset(), slices)
                     .length();
             builder.uploadChunk();
             context.getProgress().copiedBytes.addAndGet(length);
-        }
-    }
-
-    private byte[] readPart(ByteSource part) {
-        var reader =
-                new RangeReader(context.getStore(), context.getEnvironment().scheduler());
-        int length = Math.toIntExact(part.endOffset() - part.startOffset());
-        try {
-            return context.getStore().rereadOnFailure(() -> reader.readBytes(part.range(), part.startOffset(), length));
-        } catch (CorruptObjectException failure) {
-            throw new SourceChangedException(failure);
         }
     }
 }

@@ -6,19 +6,22 @@ import com.google.common.collect.Streams;
 import io.epochstore.core.api.Damage;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.ExtentRow;
-import io.epochstore.core.read.range.ExtentReader;
+import io.epochstore.core.format.metadata.LostAndFoundRow;
+import io.epochstore.core.format.metadata.PackRow;
+import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.tools.fsck.LostRanges;
+import io.epochstore.core.tools.inspect.StoredRange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Produces the repaired extent rows of all segments, as a stream in key order. Blocks; not thread-safe; single use. */
@@ -27,32 +30,35 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
 
     private final RepairContext context;
     private final SegmentDrafts segments;
-    private final Iterator<List<EvidencePages.Page>> pageGroups;
+    private final SurvivingRows rows;
+    private final LostAndFound lostAndFound;
+    private final Iterator<List<SourcePages.Page>> pageGroups;
     private final SourceResolver resolver;
-    private final Disposal disposal;
     private final EpochWriter writer;
-    private final RestorePoints restorePoints;
     private final ChunkKey defaultLossCause;
     private final Queue<ExtentRow> ready = new ArrayDeque<>();
     private final List<Damage.DamagedRange> losses = new ArrayList<>();
+    private final Map<PackKey, List<PackRow.LiveExtent>> liveExtentsByPack = new LinkedHashMap<>();
     private @Nullable SegmentCover cover;
+    private long recoveredBytes;
+    private long maxSegmentId;
 
     ExtentRebuilder(
             RepairContext context,
             SegmentDrafts segments,
-            EvidencePages pages,
+            SurvivingRows rows,
+            LostAndFound lostAndFound,
+            SourcePages pages,
             SourceResolver resolver,
-            Disposal disposal,
             EpochWriter writer,
-            RestorePoints restorePoints,
             ChunkKey defaultLossCause) {
         this.context = context;
         this.segments = segments;
+        this.rows = rows;
+        this.lostAndFound = lostAndFound;
         this.pageGroups = Iterators.partition(pages, CONCURRENT_PAGES);
         this.resolver = resolver;
-        this.disposal = disposal;
         this.writer = writer;
-        this.restorePoints = restorePoints;
         this.defaultLossCause = defaultLossCause;
     }
 
@@ -61,23 +67,31 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
         return losses;
     }
 
+    /** Returns how many of the bytes so far an earlier repair has lacked. */
+    long getRecoveredBytes() {
+        return recoveredBytes;
+    }
+
+    /** Returns the highest id that any object has shown so far. */
+    long getMaxSegmentId() {
+        return maxSegmentId;
+    }
+
+    /** Returns the extents so far that are in packs. */
+    Map<PackKey, List<PackRow.LiveExtent>> getLiveExtentsByPack() {
+        return liveExtentsByPack;
+    }
+
     @Override
     protected @Nullable ExtentRow computeNext() {
         while (ready.isEmpty() && pageGroups.hasNext()) {
-            List<EvidencePages.Page> livePages = new ArrayList<>();
-            for (EvidencePages.Page page : pageGroups.next()) {
-                if (findOwningSegment(page)
-                        .filter(segment -> !segment.isDeleted() && confirmExistence(segment, page))
-                        .isPresent()) {
-                    livePages.add(page);
-                } else {
-                    discardPage(page);
-                }
-            }
+            List<SourcePages.Page> pages = pageGroups.next();
             Streams.forEachPair(
-                    livePages.stream(),
-                    context.mapInParallel(livePages, resolver::resolvePage).stream(),
-                    this::coverPage);
+                    pages.stream(),
+                    context
+                            .mapInParallel(pages, page -> resolver.resolvePage(page, findStartOffset(page.segmentId())))
+                            .stream(),
+                    this::addPage);
         }
         return ready.isEmpty() ? endOfData() : ready.remove();
     }
@@ -90,102 +104,77 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
     @Override
     public void addExtent(ExtentRow extent, boolean newLoss) {
         ready.add(extent);
-        disposal.addReference(extent);
         context.getProgress().rebuiltExtents.incrementAndGet();
+        if (extent.isPacked()) {
+            liveExtentsByPack
+                    .computeIfAbsent((PackKey) extent.chunk(), _ -> new ArrayList<>())
+                    .add(PackRow.LiveExtent.of(extent));
+        }
         if (newLoss) {
             LostRanges.appendExtent(losses, extent);
         }
     }
 
     @Override
-    public void dropSource(ByteSource source) {
-        if (source.role() != ByteSource.Role.LOST
-                && source.role() != ByteSource.Role.SPARE
-                && !(source.getKey() instanceof PackKey)) {
-            source.range().listCopies().forEach(disposal::discardObject);
+    public void countRecoveredBytes(long byteCount) {
+        recoveredBytes += byteCount;
+    }
+
+    /** Returns the offset below which the segment is proved to need no byte. */
+    private long findStartOffset(long segmentId) {
+        return segments.isProvedDeleted(segmentId)
+                ? Long.MAX_VALUE
+                : segments.findSegment(segmentId)
+                        .map(SegmentDraft::getStartOffset)
+                        .orElse(0L);
+    }
+
+    private void addPage(SourcePages.Page page, List<ByteSource> sources) {
+        long segmentId = page.segmentId();
+        maxSegmentId = Math.max(maxSegmentId, segmentId);
+        Optional<SegmentDraft> segment = segments.findSegment(segmentId);
+        Optional<String> name = segment.flatMap(SegmentDraft::findName);
+        List<ByteSource> proved = new ArrayList<>();
+        for (ByteSource source : sources) {
+            if (source.role() == ByteSource.Role.UNPROVED) {
+                lostAndFound.addSource(segmentId, name, source, LostAndFoundRow.Reason.UNPROVED_POSITION);
+            } else if (!segments.isProvedDeleted(segmentId)) {
+                proved.add(source);
+            }
+        }
+        if (segment.filter(SegmentDraft::isLive).isPresent()) {
+            coverPage(segment.get(), page, proved);
+        } else if (!proved.isEmpty() && rows.isUnallocated(segmentId)) {
+            throw new LostTailException();
+        } else {
+            proved.stream()
+                    .filter(ByteSource::isReadable)
+                    .map(source -> context.isRetired(source.getKey()) ? copySource(segmentId, source) : source)
+                    .forEach(source ->
+                            lostAndFound.addSource(segmentId, name, source, LostAndFoundRow.Reason.NO_SEGMENT));
         }
     }
 
-    @Override
-    public long findFirstUnknownOffset(long segmentId) {
-        return resolver.findFirstUnknownOffset(segmentId);
+    /** The operator may empty a retired bucket after the repair. */
+    private ByteSource copySource(long segmentId, ByteSource source) {
+        ChunkExtent copy = ChunkExtent.ofSegmentChunk(
+                writer.scheduleCopy(segmentId, List.of(source)),
+                Math.toIntExact(source.endOffset() - source.startOffset()));
+        return ByteSource.of(new StoredRange.Checkpointed(copy), source.role(), Optional.empty());
     }
 
-    @Override
-    public boolean isRetained(ChunkKey key) {
-        return resolver.isRetained(key);
-    }
-
-    /** Marked bytes do not show that their segment still exists. */
-    private Optional<SegmentDraft> findOwningSegment(EvidencePages.Page page) {
-        return segments.findSegment(page.segmentId())
-                .or(() -> hasOnlyDiscardedChunks(page)
-                        ? Optional.empty()
-                        : segments.recoverUnrecordedSegment(page.segmentId(), defaultLossCause))
-                .or(() -> segments.mayLackNames() && hasLiveBytes(page)
-                        ? segments.findOrRecoverSegment(page.segmentId())
-                        : Optional.empty());
-    }
-
-    private boolean hasOnlyDiscardedChunks(EvidencePages.Page page) {
-        return page.rows().isEmpty()
-                && page.sections().isEmpty()
-                && Stream.concat(
-                                page.segmentChunks().stream(),
-                                page.packedExtents().stream().map(ChunkExtent::chunk))
-                        .allMatch(resolver::isDiscarded);
-    }
-
-    /** Returns false while only obsolete rows show {@code segment}, and deletes it if none of its pages has live bytes. */
-    private boolean confirmExistence(SegmentDraft segment, EvidencePages.Page page) {
-        segment.setObsolete(segment.isObsolete() && !hasLiveBytes(page));
-        if (segment.isObsolete() && page.isLast()) {
-            segment.markDeleted();
+    private void coverPage(SegmentDraft segment, SourcePages.Page page, List<ByteSource> sources) {
+        long endOffset = sources.stream().mapToLong(ByteSource::endOffset).max().orElse(0);
+        if (endOffset > segment.getLength()) {
+            if (segment.isTailProved() && !rows.isTailLost()) {
+                throw new LostTailException();
+            }
+            recoveredBytes += segment.getStoredSuspension() == Suspension.APPENDS ? endOffset - segment.getLength() : 0;
+            segment.raiseLength(endOffset);
         }
-        return !segment.isObsolete();
-    }
-
-    private boolean hasLiveBytes(EvidencePages.Page page) {
-        return page.rows().stream()
-                        .anyMatch(extent -> extent.exact()
-                                || (extent.row().isInLog()
-                                        && extent.listed()
-                                        && !disposal.isDead(extent.row().chunk())))
-                || streamUnmarkedKeys(page).findAny().isPresent();
-    }
-
-    private Stream<ChunkKey> streamUnmarkedKeys(EvidencePages.Page page) {
-        return Stream.concat(
-                page.segmentChunks().stream()
-                        .filter(key -> !disposal.isDead(key)
-                                || disposal.mayReplaceLostCompaction(key, key.segmentId(), key.startOffset())),
-                page.packedExtents().stream()
-                        .filter(extent -> !disposal.isDead(extent) || disposal.mayReplaceLostCompaction(extent))
-                        .map(ChunkExtent::chunk));
-    }
-
-    private void discardPage(EvidencePages.Page page) {
-        if (!segments.isProvenDeleted(page.segmentId())) {
-            streamUnmarkedKeys(page)
-                    .forEach(key -> disposal.quarantineObject(
-                            key, "no surviving row describes its segment " + page.segmentId()));
-        }
-        Stream.concat(page.streamReferencedKeys(), page.segmentChunks().stream())
-                .filter(key -> !(key instanceof PackKey))
-                .flatMap(key -> key instanceof LogKey slot
-                        ? ExtentReader.listCopies(context.getStore(), slot).stream()
-                        : Stream.of(key))
-                .forEach(disposal::discardObject);
-    }
-
-    private void coverPage(EvidencePages.Page page, List<ByteSource> sources) {
+        sources.forEach(source -> lostAndFound.removeServedRows(segment.getId(), source));
         if (cover == null) {
-            cover = new SegmentCover(
-                    segments.requireSegment(page.segmentId()),
-                    this,
-                    restorePoints,
-                    defaultLossCause,
-                    context.getTimeMillis());
+            cover = new SegmentCover(segment, this, defaultLossCause, context.getTimeMillis());
         }
         cover.addPage(page, sources);
         if (page.isLast()) {

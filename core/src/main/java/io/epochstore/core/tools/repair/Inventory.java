@@ -1,78 +1,50 @@
 package io.epochstore.core.tools.repair;
 
-import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.CorruptObjectException;
-import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
-import io.epochstore.core.recovery.EpochRecord;
+import io.epochstore.core.recovery.CollectedJournal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Stored keys of one container, whether or not metadata references them. The key of a segment chunk takes about 20 bytes,
+ * The stored keys of one container, whether or not metadata references them. The key of a segment chunk takes about 20 bytes,
  * so millions fit in memory. Not thread-safe.
  */
 final class Inventory {
-    private final RepairContext context;
-    private final long latestEpoch;
+    private final int containerId;
     private final Map<ChunkKey, Long> systemChunkSizes = new LinkedHashMap<>();
     private final NavigableMap<Long, BinaryWriter> encodedKeysBySegment = new TreeMap<>();
-    private final Set<ChunkKey> abandonedKeys = ConcurrentHashMap.newKeySet();
-    private final LongPredicate includesEpoch;
-    private boolean complete;
 
-    Inventory(RepairContext context, long latestEpoch, LongPredicate includesEpoch) {
-        this.includesEpoch = includesEpoch;
-        this.context = context;
-        this.latestEpoch = latestEpoch;
+    /** The epochs whose owner has written a log chunk, or a chunk with an intent. */
+    private final NavigableSet<Long> usedEpochs = new TreeSet<>();
+
+    /** Lists the keys for which {@code isIncluded} holds, except the seals. Blocks. */
+    Inventory(RepairContext context, Predicate<ChunkKey> isIncluded) {
+        containerId = context.getContainerId();
+        context.listKeys(ChunkKey.formatContainerPrefix(containerId), (key, sizeBytes) -> {
+            if (isIncluded.test(key) && !context.isSeal(key, sizeBytes)) {
+                addKey(key, sizeBytes);
+            }
+        });
     }
 
-    /** Lists the included epochs in parallel, unless that has been done. Blocks. */
-    void listStore() {
-        if (!complete) {
-            context.forEachInParallel(
-                    LongStream.rangeClosed(Format.FIRST_EPOCH, latestEpoch)
-                            .filter(includesEpoch)
-                            .boxed()
-                            .toList(),
-                    this::listEpoch);
-            complete = true;
-        }
-    }
-
-    /** Returns whether the store was listed. */
-    boolean isComplete() {
-        return complete;
-    }
-
-    /** Returns whether an epoch record marks {@code key}. A fenced owner can create such a chunk after its collection. */
-    boolean isAbandoned(ChunkKey key) {
-        return abandonedKeys.contains(key);
-    }
-
-    /** Thread-safe. */
-    synchronized void addKey(ChunkKey key, long sizeBytes) {
-        if (key instanceof SegmentChunkKey chunk) {
-            chunk.writeTo(encodedKeysBySegment.computeIfAbsent(chunk.segmentId(), _ -> new BinaryWriter()));
-        } else {
-            systemChunkSizes.put(key, sizeBytes);
-        }
+    boolean hasOwnerChunk(long epoch) {
+        return usedEpochs.contains(epoch);
     }
 
     /** Returns whether {@code key}, which is not that of a segment chunk, was listed. */
@@ -84,6 +56,15 @@ final class Inventory {
         return systemChunkSizes.getOrDefault(key, 0L);
     }
 
+    /** Returns the epochs that have a record, a journal record or a chunk of their owner. */
+    Stream<Long> streamClaimedEpochs() {
+        return Stream.concat(
+                usedEpochs.stream(),
+                systemChunkSizes.keySet().stream()
+                        .filter(key -> key instanceof EpochKey || key instanceof JournalKey)
+                        .map(ChunkKey::epoch));
+    }
+
     <K extends SystemChunkKey> Stream<K> streamKeys(Class<K> type) {
         return systemChunkSizes.keySet().stream().filter(type::isInstance).map(type::cast);
     }
@@ -92,34 +73,24 @@ final class Inventory {
         return encodedKeysBySegment.keySet();
     }
 
-    /** Removes the segment chunks of {@code segmentId}, and returns them. */
-    List<SegmentChunkKey> takeSegmentChunks(long segmentId) {
-        List<SegmentChunkKey> keys = listSegmentChunks(segmentId);
-        encodedKeysBySegment.remove(segmentId);
-        return keys;
-    }
-
     List<SegmentChunkKey> listSegmentChunks(long segmentId) {
         List<SegmentChunkKey> keys = new ArrayList<>();
         BinaryWriter encoded = encodedKeysBySegment.get(segmentId);
         var reader = new BinaryReader("listed keys", encoded == null ? new byte[0] : encoded.toByteArray());
         while (reader.hasRemaining()) {
-            keys.add(ChunkKey.readFrom(reader, context.getContainerId(), SegmentChunkKey.class));
+            keys.add(ChunkKey.readFrom(reader, containerId, SegmentChunkKey.class));
         }
         return keys;
     }
 
-    private void listEpoch(long epoch) {
-        context.listKeys(ChunkKey.formatEpochPrefix(context.getContainerId(), epoch), this::addKey);
-        try {
-            Optional<EpochRecord> stored = EpochRecord.read(context.getStore(), epoch);
-            stored.stream()
-                    .flatMap(epochRecord -> epochRecord.snapshot().garbage().stream())
-                    .filter(range -> !(range.firstKey() instanceof JournalKey || range.firstKey() instanceof LogKey))
-                    .flatMap(GarbageRange::streamKeys)
-                    .forEach(abandonedKeys::add);
-        } catch (CorruptObjectException reportedByFsck) {
-            // Without these marks, an orphan only counts as one more source.
+    private void addKey(ChunkKey key, long sizeBytes) {
+        if (key instanceof SegmentChunkKey chunk) {
+            chunk.writeTo(encodedKeysBySegment.computeIfAbsent(chunk.segmentId(), _ -> new BinaryWriter()));
+        } else {
+            systemChunkSizes.put(key, sizeBytes);
+        }
+        if (key instanceof LogKey || CollectedJournal.needsIntent(key)) {
+            usedEpochs.add(key.epoch());
         }
     }
 }

@@ -1,280 +1,284 @@
 package io.epochstore.core.tools.repair;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Streams;
-import com.google.common.primitives.Longs;
-import io.epochstore.core.api.Damage;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
-import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
-import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.log.SegmentOperations;
-import io.epochstore.core.format.metadata.CheckpointRange;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.metadata.MetadataBatch;
-import io.epochstore.core.format.metadata.QuarantineRow;
+import io.epochstore.core.format.metadata.PackRow;
 import io.epochstore.core.format.metadata.RowCodec;
-import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Table;
+import io.epochstore.core.history.IdRenewal;
+import io.epochstore.core.history.NewHistory;
+import io.epochstore.core.recovery.CollectedJournal;
+import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to fence a container's latest epoch, and to write the next epoch's tables from what survives. The new epoch
- * inherits no log: the live log is copied, as in a checkpoint. Single use; all methods block.
+ * One attempt to write the tables of a container's next history from what survives. That history inherits no log: the live log
+ * is copied, as in a checkpoint. Single use; all methods block.
  */
 final class Rebuild {
-    /** No epoch issues this many segment ids and writer generations, so the epoch number bounds the lost ones. */
-    private static final long MAX_SERIALS_PER_EPOCH = 1L << 26;
-
-    /** What {@link Takeover#claimRebuilt} commits. */
-    record Result(
-            long journalEnd,
-            long logEnd,
-            long repairedLogEnd,
-            JournalState snapshot,
-            List<SystemChunkKey> seals,
-            RepairReport report) {}
+    /**
+     * What {@link NewHistory#commit} takes, and the findings.
+     *
+     * @param accountedLogEnd the log slot of the latest epoch below which each operation is replayed or covered by a suspension
+     */
+    record Result(List<TableChunkDescriptor> tables, long accountedLogEnd, IdRenewal renewal, RepairReport report) {}
 
     private final RepairContext context;
     private final RepairOptions options;
-    private final long fencedEpoch;
-    private final RowCodec codec;
-    private final JournalSalvage journal;
-    private final LogSalvage log;
-    private final RestorePoints restorePoints;
-    private final Inventory inventory;
-    private final TableSalvage tables;
+    private final Survey survey;
     private final EpochWriter writer;
+    private final Optional<ChunkKey> tailLossCause;
+    private final SurvivingTables tables;
     private final MetadataBatch output;
+    private final LostAndFound lostAndFound = new LostAndFound();
     private final SegmentDrafts segments;
-    private final WriterDrafts writers = new WriterDrafts();
     private final SurvivingRows rows;
-    private final LogReplay replay;
-    private final DiscardedChunks discardedChunks;
-    private final Disposal disposal;
 
-    /** Seals {@code fencedEpoch}, and reads its metadata except the extents. */
-    Rebuild(RepairContext context, RepairOptions options, long fencedEpoch) {
+    private Rebuild(
+            RepairContext context, RepairOptions options, Survey survey, EpochWriter writer, boolean isTailLost) {
         this.context = context;
         this.options = options;
-        this.fencedEpoch = fencedEpoch;
-        codec = new RowCodec(context.getContainerId());
-        journal = new JournalSalvage(context, fencedEpoch);
-        log = new LogSalvage(context, journal);
-        restorePoints = new RestorePoints(context, fencedEpoch);
-        inventory = new Inventory(context, fencedEpoch, epoch -> !restorePoints.isSkipped(epoch));
-        tables = new TableSalvage(context, journal, log, inventory, restorePoints, options.tables());
-        writer = new EpochWriter(context, fencedEpoch + 1, options.tables());
-        output = writer.newBatch();
-        segments = new SegmentDrafts(tables);
-        rows = new SurvivingRows(tables, codec, segments, writers, output);
-        replay = new LogReplay(context, segments, writers, output);
-        replay.replayLog(log, rows, journal, tables);
-        segments.deleteSupersededSegments();
-        segments.distrustAgeLimits();
-        discardedChunks = new DiscardedChunks(
-                context, restorePoints, tables, segments, log, fencedEpoch, options.hasOneHistory());
-        disposal = new Disposal(context, journal, tables, rows, inventory, restorePoints, discardedChunks);
+        this.survey = survey;
+        this.writer = writer;
+        tailLossCause = findTailLossCause(isTailLost);
+        boolean outdated = tailLossCause.isPresent()
+                || survey.log().getEntries().stream().anyMatch(SurvivingLog.Lost.class::isInstance);
+        tables = new SurvivingTables(
+                context,
+                survey.journal(),
+                survey.inventory().streamKeys(TableKey.class).filter(this::isUsable),
+                outdated);
+        output = writer.startTables();
+        segments = new SegmentDrafts(tables, lostAndFound::hasStoredRow);
+        rows = new SurvivingRows(context, tables, segments, lostAndFound, output);
     }
 
-    /**
-     * Writes the chunks of the next epoch.
-     *
-     * @param unreliableKeys chunks whose payload must be verified before it is used, besides the damaged ones
-     * @param tablesInconsistent whether chunks that no row references may hold live bytes, although no table is damaged
-     * @throws SourceChangedException if another object turns out to be unreadable
-     */
-    Result writeEpoch(Set<String> unreliableKeys, boolean tablesInconsistent) {
-        // The last journal records may be lost without a trace, together with the intents of the log's checkpoints.
-        if (tablesInconsistent || segments.hasLostLogChunk()) {
-            inventory.listStore();
+    /** Writes the chunks of the next history with {@code writer}, and starts again whenever an object contradicts the attempt. */
+    static Result writeTables(RepairContext context, RepairOptions options, Survey survey, EpochWriter writer) {
+        Set<String> unreliableKeys = new HashSet<>();
+        boolean isTailLost = false;
+        while (true) {
+            try {
+                return new Rebuild(context, options, survey, writer, isTailLost).run(unreliableKeys);
+            } catch (LostTailException _) {
+                checkState(
+                        !isTailLost,
+                        "container %s has operations beyond a tail that counts as lost",
+                        context.getContainerId());
+                isTailLost = true;
+            } catch (SourceChangedException changed) {
+                if (!unreliableKeys.add(changed.getFailure().getKey())) {
+                    throw changed.getFailure();
+                }
+            }
         }
-        // If this attempt commits, every other that has written to the next epoch has failed.
-        context.listKeys(
-                ChunkKey.formatEpochPrefix(context.getContainerId(), fencedEpoch + 1),
-                (key, _) -> disposal.discardObject(key));
+    }
+
+    /** Returns an object after which any number of operations may be lost. */
+    private Optional<ChunkKey> findTailLossCause(boolean isTailLost) {
+        JournalState version = survey.journal().getVersion();
+        List<SurvivingLog.Entry> entries = survey.log().getEntries();
+        return survey.journal()
+                .findLossCause()
+                .or(() -> !entries.isEmpty() && entries.getLast() instanceof SurvivingLog.Lost(SystemChunkKey key)
+                        ? Optional.of(key)
+                        : Optional.empty())
+                // A takeover has continued without this slot.
+                .or(() -> context.getLostEnds().stream()
+                        .filter(end -> end.epoch() < version.epoch())
+                        .map(ChunkKey.class::cast)
+                        .findFirst())
+                .or(() -> Optional.<ChunkKey>of(version.getJournalKey(version.offset() + 1))
+                        .filter(_ -> isTailLost));
+    }
+
+    /** An earlier build's repair wrote tables before its commit, with seals that may never have taken effect. */
+    private boolean isUsable(TableKey key) {
+        Ancestry ancestry = survey.ancestry();
+        return ancestry.isCurrent(key.epoch())
+                && (options.assumesOneHistory() || !ancestry.isAmbiguous(key.epoch()))
+                && (CollectedJournal.needsIntent(key) || !Format.isSameHistory(Format.FIRST_EPOCH, key.epoch()));
+    }
+
+    private Result run(Set<String> unreliableKeys) {
+        // The epochs after that of a proved version have written nothing.
+        long lastWrittenEpoch = survey.journal().getVersion().epoch();
+        if (tailLossCause.isEmpty()
+                && tables.hasCheckpointAfter(lastWrittenEpoch, survey.log().getEndOffset(lastWrittenEpoch))) {
+            throw new LostTailException();
+        }
+        rows.replayLog(survey, tailLossCause);
+        survey.ancestry().writeLineage(output);
+        segments.dropSupersededSegments();
+        var decider = new DecisionApplier(segments, lostAndFound);
+        if (findDecision() instanceof Decision.Adopt adopt) {
+            decider.adoptSegments(adopt, findDefaultLossCause());
+        }
         ExtentRebuilder extents = createExtentRebuilder(unreliableKeys);
         writer.writeExtents(extents);
         segments.assignSubstituteNames(context::routesToContainer);
-        writeSegmentsAndWriters();
-        discardSystemChunks();
-        List<ChunkKey> released = options.releaseQuarantine() ? disposal.releaseQuarantine() : List.of();
-        List<QuarantineRow> quarantined = disposal.writeRows(output);
-        var snapshot = new JournalState(
-                context.getContainerId(),
-                fencedEpoch + 1,
-                0,
-                writer.finishTables(output),
-                List.of(),
-                0,
-                List.of(),
-                journal.getState().garbage(),
-                journal.getState().placement().chooseNext(context.getStore(), fencedEpoch + 1),
-                /* committedLogOffset= */ 0);
+        switch (findDecision()) {
+            case Decision.Resolve resolve -> decider.resolveSegments(resolve);
+            case Decision.Release release -> decider.release(release);
+            case null, default -> {}
+        }
+        rows.writeRows(extents.getMaxSegmentId(), countLostEpochs());
+        writePacks(extents.getLiveExtentsByPack());
+        lostAndFound.listRows().forEach(output::putLostAndFound);
+        if (decider.isReleased()) {
+            RepairPins.releasePins(context, output);
+        } else {
+            RepairPins.pinEarlierEpochs(context, output, writer.getEpoch());
+        }
         return new Result(
-                journal.getEndOffset(),
-                log.getEndOffset(),
-                replay.getAccountedEnd(),
-                snapshot,
-                SlotDisposal.listPermanentSeals(journal, log),
-                buildReport(extents.getLosses(), quarantined, released));
+                writer.finishTables(output),
+                tailLossCause.isPresent()
+                        ? EpochRecord.ALL_SLOTS
+                        : survey.log().getEndOffset(survey.ancestry().getLatestEpoch()),
+                IdRenewal.of(decider.getRenewedIds()),
+                buildReport(extents, decider));
+    }
+
+    /** Returns null after new damage, since the operator has not seen what that makes uncertain. */
+    private @Nullable Decision findDecision() {
+        return context.getDamage().isEmpty() && tailLossCause.isEmpty()
+                ? options.decision().orElse(null)
+                : null;
+    }
+
+    /** Without the counter, all that is known are the ids that some object has, which may be from the history's start. */
+    private long countLostEpochs() {
+        boolean hasCounter = tables.findLossCause(Table.COUNTERS.encodeKey(Counter.NEXT_SERIAL.getCode()))
+                .isEmpty();
+        // The version's inherited log may reach back over several epochs.
+        JournalState version = survey.journal().getVersion();
+        return survey.ancestry().getLatestEpoch()
+                - (hasCounter
+                        ? version.epoch() - version.inheritedLog().size()
+                        : survey.ancestry().getFirstEpoch())
+                + 1;
     }
 
     private ExtentRebuilder createExtentRebuilder(Set<String> unreliableKeys) {
-        // A compaction in a skipped epoch may have written the only copy of restored bytes.
-        var spareKeys = new Inventory(context, fencedEpoch, epoch -> !restorePoints.mayFollowAnotherRestore(epoch));
-        if (!unreliableKeys.isEmpty()
-                || context.getDamage().keySet().stream()
-                        .anyMatch(key ->
-                                key instanceof PackKey || key instanceof SegmentChunkKey || key instanceof LogKey)) {
-            spareKeys.listStore();
-            discardedChunks.addChunksOfLaterEpochs(spareKeys);
-        }
-        var resolver = new SourceResolver(
-                context,
-                disposal,
-                log,
-                restorePoints,
-                discardedChunks,
-                new SpareChunks(context, spareKeys),
-                key -> !unreliableKeys.isEmpty() && unreliableKeys.contains(key.format()));
-        if (!inventory.isComplete()) {
-            // These chunks may hold bytes that only a lost log chunk describes.
-            Streams.concat(
-                            journal.getState().intents().stream(),
-                            journal.streamMarkedDataChunks(),
-                            rows.getGarbage().keySet().stream())
-                    .filter(key -> key instanceof PackKey || key instanceof SegmentChunkKey)
-                    .forEach(key -> inventory.addKey(key, 0));
-        }
-        discardedChunks.addChunksOfSuccessors(inventory);
+        var resolver = new SourceResolver(context, survey, tables, rows, options.assumesOneHistory(), unreliableKeys);
+        Inventory inventory = survey.inventory();
         ListMultimap<Long, ChunkExtent> packedExtents = Multimaps.index(
                 Iterables.concat(context.mapInParallel(
                         inventory.streamKeys(PackKey.class).toList(), resolver::readFooter)),
                 ChunkExtent::segmentId);
         ListMultimap<Long, SegmentOperations> sections = Multimaps.index(
-                Stream.concat(
-                                log.getHeaders().stream()
-                                        .filter(header ->
-                                                !replay.getUncommittedKeys().contains(header.key())),
-                                log.readMarkedHeaders(journal.getState()).stream())
-                        .flatMap(header -> header.segments().stream())
+                survey.log().getChunks().stream()
+                        .flatMap(chunk -> chunk.header().segments().stream())
                         .filter(section -> section.payloadLength() > 0)
                         .iterator(),
                 SegmentOperations::segmentId);
-        var pages = new EvidencePages(
+        var pages = new SourcePages(
                 options.pageSize(), segments.getIds(), iterateExtents(), inventory, packedExtents, sections);
         return new ExtentRebuilder(
-                context, segments, pages, resolver, disposal, writer, restorePoints, findDefaultLossCause());
+                context, segments, rows, lostAndFound, pages, resolver, writer, findDefaultLossCause());
     }
 
-    private Iterator<EvidencePages.SurvivingExtent> iterateExtents() {
+    private Iterator<SourcePages.SurvivingExtent> iterateExtents() {
+        var codec = new RowCodec(context.getContainerId());
         return Iterators.transform(
                 Iterators.filter(
                         tables.iterateEntries(table -> table == Table.EXTENTS), entry -> !entry.hasTombstone()),
-                entry -> new EvidencePages.SurvivingExtent(
+                entry -> new SourcePages.SurvivingExtent(
                         // A compaction's output has the key of its last input, and is longer or no longer in a pack.
                         entry.streamValues()
                                 .map(codec::decodeExtent)
                                 .max(Comparator.comparingInt(ExtentRow::length).thenComparing(row -> !row.isPacked()))
                                 .orElseThrow(),
-                        tables.isOrdered() && entry.lossCause().isEmpty(),
+                        !tables.isOutdated() && entry.lossCause().isEmpty(),
                         /* listed= */ false));
     }
 
     private ChunkKey findDefaultLossCause() {
         return tables.findLossCause(new byte[0])
-                .or(journal::findLostKey)
+                .or(() -> tailLossCause)
                 .or(() -> context.getDamage().keySet().stream().findFirst())
-                .orElse(new EpochKey(context.getContainerId(), fencedEpoch));
+                .orElse(new EpochKey(context.getContainerId(), survey.ancestry().getLatestEpoch()));
     }
 
-    private void writeSegmentsAndWriters() {
-        long lastCommitTimeMillis = replay.getLastCommitTimeMillis();
-        for (SegmentDraft segment : segments.listLiveSegments()) {
-            SegmentRow row = segment.toRow();
-            output.putSegment(row);
-            output.putSegmentName(row.name(), row.segmentId());
-            lastCommitTimeMillis = Math.max(lastCommitTimeMillis, row.lastCommitTimeMillis());
-        }
-        boolean counterUncertain = segments.hasLostLogChunk()
-                || !tables.isOrdered()
-                || tables.findLossCause(Table.COUNTERS.encodeKey()).isPresent();
-        long fencingGeneration = Longs.max(
-                replay.getNextSerial(),
-                writers.getMaxGeneration() + 1,
-                segments.getIds().isEmpty() ? 1 : segments.getIds().last() / Format.MAX_CONTAINERS + 1,
-                counterUncertain ? Math.multiplyExact(fencedEpoch + 1, MAX_SERIALS_PER_EPOCH) : 1);
-        writers.writeRows(
-                output,
-                segmentId -> segments.findSegment(segmentId)
-                        .filter(segment -> !segment.isDeleted())
-                        .isPresent(),
-                fencingGeneration);
-        output.putCounter(Counter.NEXT_SERIAL, fencingGeneration + 1);
-        output.putCounter(Counter.LAST_COMMIT_TIME, lastCommitTimeMillis);
-        output.putCounter(Counter.CHECKPOINT_END, CheckpointRange.computePosition(fencedEpoch + 1, 0));
+    private void writePacks(Map<PackKey, List<PackRow.LiveExtent>> liveExtentsByPack) {
+        liveExtentsByPack.forEach((key, extents) -> output.putPack(rows.findPack(key)
+                .map(stored -> new PackRow(key, stored.sizeBytes(), stored.createTimeMillis(), extents))
+                .orElseGet(() -> new PackRow(
+                        key,
+                        Math.toIntExact(survey.inventory().getSizeBytes(key)),
+                        context.getTimeMillis(),
+                        extents))));
     }
 
-    private void discardSystemChunks() {
-        replay.getUncommittedKeys()
-                .forEach(key -> disposal.quarantineObject(key, "it follows a log slot that was never written"));
-        journal.getUndecidedLogKeys()
-                .forEach(key ->
-                        disposal.quarantineObject(key, "it follows a seal, and the record of its log's end is lost"));
-        Streams.concat(
-                        journal.getState().tables().stream().map(TableChunkDescriptor::key),
-                        journal.getState().intents().stream().filter(TableKey.class::isInstance),
-                        inventory.streamKeys(TableKey.class))
-                .forEach(disposal::discardObject);
-        var slots = new SlotDisposal(context, disposal);
-        slots.disposeOfLatestEpoch(journal, log);
-        slots.disposeOfEarlierEpochs(fencedEpoch, inventory);
-    }
-
-    private RepairReport buildReport(
-            List<Damage.DamagedRange> losses, List<QuarantineRow> quarantined, List<ChunkKey> released) {
+    private RepairReport buildReport(ExtentRebuilder extents, DecisionApplier decider) {
+        Lineage lineage = Lineage.load(output);
+        List<Problem> damage =
+                context.getDamage().values().stream().map(Problem::of).collect(Collectors.toCollection(ArrayList::new));
+        tailLossCause
+                .filter(key -> !context.isDamaged(key))
+                .ifPresent(key -> damage.add(new Problem(
+                        Problem.Type.MISSING, key.format(), "a stored object holds operations that follow it")));
         return new RepairReport(
                 context.getContainerId(),
                 context.isDryRun(),
-                fencedEpoch + 1,
-                context.getDamage().values().stream().map(Problem::of).toList(),
+                0,
+                damage,
                 List.of(),
-                losses.stream()
-                        .map(range -> FsckReport.LostRange.of(
-                                range,
+                extents.getLosses().stream()
+                        .map(range -> new FsckReport.LostRange(
+                                lineage.toPublicId(range.segmentId()),
                                 segments.requireSegment(range.segmentId())
                                         .findName()
                                         .orElseThrow(),
-                                0))
+                                range.startOffset(),
+                                range.endOffset(),
+                                range.key()))
                         .toList(),
                 segments.listLiveSegments().stream()
-                        .flatMap(segment -> segment.describeUncertainty().stream())
+                        .filter(segment -> segment.getSuspension().compareTo(segment.getStoredSuspension()) > 0)
+                        .map(segment -> FsckReport.SuspendedSegment.of(segment.toRow(), lineage))
                         .toList(),
-                segments.hasLostLogChunk()
+                segments.hasLostOperations()
                         || tables.findLossCause(Table.SEGMENTS.encodeKey()).isPresent(),
-                quarantined.stream()
-                        .filter(row -> !row.permanent())
-                        .map(FsckReport.QuarantinedObject::of)
+                lostAndFound.listNewRows().stream()
+                        .map(FsckReport.LostAndFoundEntry::of)
                         .toList(),
-                released.stream().map(ChunkKey::format).toList(),
+                decider.getResolvedRows().stream()
+                        .map(row -> new RepairReport.ResolvedSegment(
+                                lineage.toPublicId(row.segmentId()), row.name(), row.length(), row.retention()))
+                        .toList(),
+                List.of(),
+                decider.isReleased(),
+                extents.getRecoveredBytes(),
                 writer.getCopiedBytes());
     }
 }

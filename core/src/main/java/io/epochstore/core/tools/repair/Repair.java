@@ -28,9 +28,9 @@ import java.util.function.ToIntFunction;
 /**
  * Makes damaged containers serve again, at the cost of what only the damaged objects held.
  *
- * <p>A repair is a contender like any other: it seals the latest epoch, and commits by creating the next epoch's record.
- * Until then it leaves only seals and orphans, so it may be interrupted, and may race with nodes and other repairs. It
- * deletes nothing, and writes nothing to an intact container.
+ * <p>A repair ends the container's history, so that no node can take it over, and commits by starting the next one. It may be
+ * interrupted, and may race with nodes and other repairs. It uses only what the surviving objects prove. It deletes, overwrites
+ * and marks none of them, and writes nothing to an intact container.
  */
 public final class Repair {
     private static final int MAX_CONCURRENT_CONTAINERS = 4;
@@ -71,7 +71,11 @@ public final class Repair {
         Parallel.forEach(
                 environment.scheduler(), "repair-container", MAX_CONCURRENT_CONTAINERS, containerIds, containerId -> {
                     try {
-                        new ContainerRepair(() -> createContext(containerId), this::createCheck, options, onReport)
+                        new ContainerRepair(
+                                        dryRun -> createContext(containerId, dryRun),
+                                        this::createCheck,
+                                        options,
+                                        onReport)
                                 .repairContainer();
                     } catch (RuntimeException failure) {
                         failures.add(failure);
@@ -87,12 +91,12 @@ public final class Repair {
         return progress;
     }
 
-    private RepairContext createContext(int containerId) {
+    private RepairContext createContext(int containerId, boolean dryRun) {
         return new RepairContext(
                 new ContainerStore(objects, buckets, cluster.clusterId(), containerId, Rereader.NONE),
                 this::openRetiredBucket,
                 environment,
-                options.dryRun(),
+                dryRun,
                 progress,
                 name -> containerOfName.applyAsInt(name) == containerId);
     }

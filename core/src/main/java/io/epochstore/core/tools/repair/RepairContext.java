@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.Iterables;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.BackoffRereader;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -12,6 +13,8 @@ import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.recovery.EpochRecord;
+import io.epochstore.core.recovery.LossProof;
+import io.epochstore.core.tools.inspect.RangeReader;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
@@ -34,7 +37,9 @@ import java.util.function.Supplier;
 
 /** The store of one container, and the damage that is known in it. Thread-safe; methods that use the store block. */
 final class RepairContext {
-    private static final int MAX_CONCURRENT_REQUESTS = 16;
+    private static final int MAX_CONCURRENT_REQUESTS = 64;
+    private static final int MAX_CONCURRENT_PAYLOADS = 16;
+    private static final long MAX_BYTES_IN_FLIGHT = 64 << 20;
     private static final int MAX_KEYS_IN_MESSAGE = 10;
 
     private final RetiredChunks retiredChunks;
@@ -44,6 +49,7 @@ final class RepairContext {
     private final boolean dryRun;
     private final RepairProgress progress;
     private final Predicate<String> routesToContainer;
+    private final MemoryBudget readBudget = MemoryBudget.createStandalone(MAX_BYTES_IN_FLIGHT);
     private final Map<ChunkKey, CorruptObjectException> damage = new ConcurrentHashMap<>();
 
     private final List<SystemChunkKey> lostEnds = new CopyOnWriteArrayList<>();
@@ -142,17 +148,51 @@ final class RepairContext {
         }
     }
 
-    /** Returns the record of {@code epoch}, which must have been claimed, unless it is damaged. */
-    Optional<EpochRecord> readEpochRecord(long epoch) {
-        return tryRead(() -> EpochRecord.read(store, epoch)
+    /** Like {@link #tryRead}, for an object that nothing needs, so that its damage is not recorded. */
+    <T> Optional<T> readUnlessDamaged(Supplier<T> read) {
+        try {
+            return Optional.of(store.rereadOnFailure(read));
+        } catch (CorruptObjectException failure) {
+            if (failure.isRefused()) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /**
+     * Returns the verified bytes of {@code source}.
+     *
+     * @throws SourceChangedException if they are damaged or absent
+     */
+    byte[] readSource(ByteSource source) {
+        var reader = new RangeReader(store, environment.scheduler());
+        int length = Math.toIntExact(source.endOffset() - source.startOffset());
+        readBudget.acquireBlocking(length, environment.scheduler());
+        try {
+            return store.rereadOnFailure(() -> reader.readBytes(source.range(), source.startOffset(), length));
+        } catch (CorruptObjectException failure) {
+            throw new SourceChangedException(failure);
+        } finally {
+            readBudget.release(length);
+        }
+    }
+
+    /** Records the damage of the record of {@code epoch}, which must have been claimed. */
+    void verifyEpochRecord(long epoch) {
+        var _ = tryRead(() -> EpochRecord.read(store, epoch)
                 .orElseThrow(() -> CorruptObjectException.forMissingObject(
                         new EpochKey(getContainerId(), epoch), "epoch records are permanent")));
     }
 
-    /**
-     * Creates an invalid record at the epoch or journal key {@code key}, which stops every takeover until a repair commits.
-     * Has no effect if the key exists, or in a dry run.
-     */
+    /** Returns whether the listed object is a seal, possibly a corrupt one. Any content of a slot is longer. */
+    boolean isSeal(ChunkKey key, long sizeBytes) {
+        return LossProof.asSlot(key)
+                .filter(slot -> sizeBytes == Envelope.encodeSeal(store.clusterId(), slot).length)
+                .isPresent();
+    }
+
+    /** Creates an invalid epoch record at {@code key}. Has no effect if the key exists, or in a dry run. */
     void createPlaceholder(ChunkKey key) {
         if (!dryRun) {
             var _ = store.createObject(key, Envelope.encode(store.clusterId(), key, new byte[0]));
@@ -174,8 +214,8 @@ final class RepairContext {
     }
 
     /** Adds the {@link RetiredChunks} to all later GETs and listings. */
-    void includeRetiredChunks(long latestEpoch) {
-        retiredChunks.includeChunks(latestEpoch, damage.keySet(), () -> readEpochRecord(latestEpoch));
+    void includeRetiredChunks(long latestEpoch, Optional<EpochRecord> latestRecord) {
+        retiredChunks.includeChunks(latestEpoch, damage.keySet(), latestRecord);
     }
 
     /** Returns whether {@code key} is in a retired chunk bucket, where no node reads it. */
@@ -258,5 +298,14 @@ final class RepairContext {
 
     <T> void forEachInParallel(List<T> items, Consumer<T> action) {
         Parallel.forEach(environment.scheduler(), "repair", MAX_CONCURRENT_REQUESTS, items, action);
+    }
+
+    /** Like {@link #mapInParallel}, for reads of megabytes. */
+    <T, R> List<R> mapPayloadsInParallel(List<T> items, Function<T, R> function) {
+        return Parallel.map(environment.scheduler(), "repair", MAX_CONCURRENT_PAYLOADS, items, function);
+    }
+
+    <T> void forEachPayloadInParallel(List<T> items, Consumer<T> action) {
+        Parallel.forEach(environment.scheduler(), "repair", MAX_CONCURRENT_PAYLOADS, items, action);
     }
 }

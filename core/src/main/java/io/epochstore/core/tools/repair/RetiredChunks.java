@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +47,10 @@ final class RetiredChunks extends ForwardingObjectStore {
     }
 
     /**
-     * Makes the chunks readable for a rebuild of {@code latestEpoch}. Nothing collects a retired bucket, so it also has
-     * the chunks of deleted segments. It is listed only while it is referenced, or a damaged table chunk may hide a reference.
+     * Makes the chunks readable for a rebuild of {@code latestEpoch}. A retired bucket may never answer, so it is listed only
+     * while it is referenced, or if a damaged table chunk may hide a reference.
      */
-    void includeChunks(long latestEpoch, Set<ChunkKey> damagedKeys, Supplier<Optional<EpochRecord>> readRecord) {
+    void includeChunks(long latestEpoch, Set<ChunkKey> damagedKeys, Optional<EpochRecord> latestRecord) {
         List<Integer> retired = IntStream.range(0, store.buckets().getRecord().getBucketCount())
                 .filter(this::isRetired)
                 .boxed()
@@ -59,7 +58,7 @@ final class RetiredChunks extends ForwardingObjectStore {
         if (retired.isEmpty()) {
             return;
         }
-        Optional<JournalState> firstVersion = readRecord.get().map(EpochRecord::snapshot);
+        Optional<JournalState> firstVersion = latestRecord.map(EpochRecord::snapshot);
         boolean isReferenced = damagedKeys.stream().anyMatch(key -> isRetired(key.bucket()) || key instanceof TableKey)
                 || firstVersion
                         .filter(state -> state.placement().isJournalRetired(store.buckets()))

@@ -8,8 +8,6 @@ import com.google.common.collect.PeekingIterator;
 import com.google.common.primitives.Longs;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.TimeIndex;
@@ -26,7 +24,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,19 +42,12 @@ final class SegmentCover {
         /** Takes the next extent. {@code newLoss} is true if it is lost and no earlier repair has reported that. */
         void addExtent(ExtentRow extent, boolean newLoss);
 
-        /** Takes a source that no extent references. */
-        void dropSource(ByteSource source);
-
-        /** Returns the lowest offset that a stored chunk may hold without being a source, or {@link Long#MAX_VALUE}. */
-        long findFirstUnknownOffset(long segmentId);
-
-        /** See {@link DiscardedChunks#isRetained}. A later pack then holds only the restored log. */
-        boolean isRetained(ChunkKey key);
+        /** Counts bytes that replace a loss which an earlier repair has reported. */
+        void countRecoveredBytes(long byteCount);
     }
 
     private final SegmentDraft segment;
     private final Output output;
-    private final RestorePoints restorePoints;
     private final ChunkKey defaultLossCause;
     private final long timeMillis;
 
@@ -68,32 +58,21 @@ final class SegmentCover {
     private @Nullable NavigableMap<Long, Long> timesByEndOffset;
 
     private final List<ByteSource> pendingCopy = new ArrayList<>();
-    private final Set<StoredRange> referenced = new HashSet<>();
-
-    /** For each epoch, the lowest source in a pack or log chunk. No earlier epoch has checkpointed the segment beyond its start. */
-    private final Map<Long, ByteSource> firstAppendsByEpoch = new TreeMap<>();
-
     private OptionalLong nextRowTimeMillis = OptionalLong.empty();
     private long offset;
     private long lastTimeMillis;
 
     /** Creates a cover that attributes to {@code defaultLossCause} each loss that no source explains. */
-    SegmentCover(
-            SegmentDraft segment,
-            Output output,
-            RestorePoints restorePoints,
-            ChunkKey defaultLossCause,
-            long timeMillis) {
+    SegmentCover(SegmentDraft segment, Output output, ChunkKey defaultLossCause, long timeMillis) {
         this.segment = segment;
         this.output = output;
-        this.restorePoints = restorePoints;
         this.defaultLossCause = segment.findLossCause().orElse(defaultLossCause);
         this.timeMillis = timeMillis;
         this.offset = segment.getStartOffset();
     }
 
     /** Covers as much as no later page can affect. {@code added} are the sources of {@code page}. */
-    void addPage(EvidencePages.Page page, List<ByteSource> added) {
+    void addPage(SourcePages.Page page, List<ByteSource> added) {
         nextRowTimeMillis = page.nextRowTimeMillis();
         mergeSources(added);
         long limitOffset = Math.min(page.endOffset(), segment.getLength());
@@ -102,38 +81,16 @@ final class SegmentCover {
                 limitOffset = Math.min(limitOffset, source.startOffset());
             }
         }
-        if (offset == segment.getStartOffset() && segment.isUncertain(SegmentDraft.Uncertainty.COLLECTED_START)) {
-            skipTruncatedBytes(limitOffset);
-        }
         coverUpTo(limitOffset);
         segment.raiseLastCommitTime(lastTimeMillis);
-        Map<Boolean, List<ByteSource>> finished =
-                sources.stream().collect(Collectors.partitioningBy(source -> source.endOffset() <= offset));
-        requireNonNull(finished.get(true)).stream()
-                .filter(source -> !referenced.remove(source.range()))
-                .forEach(output::dropSource);
-        sources = requireNonNull(finished.get(false));
+        sources = sources.stream().filter(source -> source.endOffset() > offset).toList();
         timesByEndOffset = null;
     }
 
     /** A footer repeats what a row says, without its commit times. */
     private void mergeSources(List<ByteSource> added) {
         Map<List<?>, ByteSource> distinct = new LinkedHashMap<>();
-        added.stream()
-                .filter(source -> source.role() != Role.LOST
-                        && (source.getKey() instanceof PackKey || source.getKey() instanceof LogKey))
-                .forEach(source -> firstAppendsByEpoch.merge(
-                        source.getKey().epoch(),
-                        source,
-                        BinaryOperator.minBy(Comparator.comparingLong(ByteSource::startOffset))));
         for (ByteSource source : Iterables.concat(sources, added)) {
-            if (isDiscarded(source)) {
-                output.dropSource(source);
-                continue;
-            }
-            if (source.provesLength()) {
-                segment.raiseLength(source.range().getEndOffset());
-            }
             distinct.merge(
                     List.of(source.range(), source.startOffset(), source.isReadable()),
                     source,
@@ -142,16 +99,6 @@ final class SegmentCover {
         sources = distinct.values().stream()
                 .sorted(Comparator.comparingLong(ByteSource::startOffset))
                 .toList();
-    }
-
-    /** Only a truncation leaves leading bytes without an unmarked source. */
-    private void skipTruncatedBytes(long limitOffset) {
-        long firstLiveOffset = sources.stream()
-                .filter(source -> (source.isLive() || source.role() == Role.DISCARDED) && source.endOffset() > offset)
-                .mapToLong(ByteSource::startOffset)
-                .reduce(Math.min(limitOffset, output.findFirstUnknownOffset(segment.getId())), Math::min);
-        segment.assumeTruncation(firstLiveOffset);
-        offset = segment.getStartOffset();
     }
 
     private void coverUpTo(long limitOffset) {
@@ -166,10 +113,9 @@ final class SegmentCover {
             long nextOffset = upcoming.hasNext()
                     ? Math.min(limitOffset, requireNonNull(upcoming.peek()).startOffset())
                     : limitOffset;
-            ByteSource best = active.stream()
-                    .filter(source -> !isSuperseded(source, active))
-                    .min(Comparator.comparing(ByteSource::role))
-                    .orElse(null);
+            long startOffset = offset;
+            ByteSource best =
+                    active.stream().min(Comparator.comparing(ByteSource::role)).orElse(null);
             if (best == null) {
                 addLoss(nextOffset, defaultLossCause, /* newLoss= */ true);
             } else if (!best.isReadable()) {
@@ -180,30 +126,11 @@ final class SegmentCover {
             } else {
                 addCopy(best.slice(offset, Longs.min(nextOffset, best.endOffset(), offset + TARGET_COPY_BYTES)));
             }
+            if (best != null && best.isReadable() && active.stream().anyMatch(source -> source.role() == Role.LOST)) {
+                output.countRecoveredBytes(offset - startOffset);
+            }
         }
         finishCopy();
-    }
-
-    private boolean mayBeDiscarded(ByteSource source) {
-        return source.timeIndex().isEmpty() && restorePoints.precedesRestore(source.getKey());
-    }
-
-    /** Returns whether no row describes {@code source}, and it ends above the start of an append from after a later restore. */
-    private boolean isDiscarded(ByteSource source) {
-        return source.provesLength()
-                && mayBeDiscarded(source)
-                && !output.isRetained(source.getKey())
-                && firstAppendsByEpoch.values().stream()
-                        .anyMatch(
-                                append -> append.startOffset() < source.range().getEndOffset()
-                                        && restorePoints.hasRestoreBetween(source.getKey(), append.getKey()));
-    }
-
-    /** Returns whether no row describes {@code source}, and one of the {@code overlapping} sources follows a later restore. */
-    private boolean isSuperseded(ByteSource source, List<ByteSource> overlapping) {
-        return mayBeDiscarded(source)
-                && overlapping.stream()
-                        .anyMatch(other -> restorePoints.hasRestoreBetween(source.getKey(), other.getKey()));
     }
 
     /**
@@ -239,7 +166,6 @@ final class SegmentCover {
         TimeIndex times = source.timeIndex()
                 .filter(stored -> stored.samples().getFirst().timeMillis() >= lastTimeMillis)
                 .orElseGet(() -> estimateTimes(extent.startOffset(), extent.getEndOffset()));
-        referenced.add(source.range());
         emitExtent(ExtentRow.of(extent, times), /* newLoss= */ false);
     }
 

@@ -1,97 +1,106 @@
 package io.epochstore.core.tools.repair;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Comparators;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.format.metadata.Suspension;
+import io.epochstore.core.state.segment.SegmentTransition;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the evidence so far proves about one segment. State, start offset, length and retention version only ever rise, so
- * rows can be merged in any order, and an operation can be applied twice. Not thread-safe.
+ * What the surviving objects prove about one segment. State, start offset, length and retention version only ever rise, so rows
+ * can be merged in any order, and an operation can be applied twice. Not thread-safe.
  */
 final class SegmentDraft {
     /** What a lost object may have changed. */
-    enum Uncertainty {
-        /** The length, or whether the segment is sealed or deleted. */
+    private enum Unproved {
+        /** The length, or whether the segment is sealed. */
         TAIL,
-        /** The sequence of a writer, so that a resent append could apply twice. */
+        /** The sequence of a writer or an attribute, so that a resent append could apply twice. */
         WRITERS,
-        RETENTION,
-        /** A truncation, whose chunks are still stored. */
-        START,
-        /** A truncation whose chunks may have been collected, which explains absent leading bytes. */
-        COLLECTED_START
+        /** The name, start offset or retention policy, or whether the segment is deleted. */
+        METADATA
     }
 
-    private final long segmentId;
-    private final Set<Uncertainty> uncertainties = EnumSet.noneOf(Uncertainty.class);
-    private @Nullable ChunkKey lossCause;
-    private @Nullable String name;
-    private boolean nameLost;
-    private boolean obsolete;
-    private boolean nameUnbound;
-    private long assumedTruncatedBytes;
-    private long creationToken;
-    private SegmentRow.State state = SegmentRow.State.OPEN;
-    private long startOffset;
-    private long length;
-    private RetentionPolicy retention = RetentionPolicy.KEEP_ALL;
-    private long retentionVersion;
-    private long lastCommitTimeMillis;
+    private final Set<Unproved> unproved = EnumSet.noneOf(Unproved.class);
 
-    /** The end of the append that committed at {@code lastCommitTimeMillis}. */
+    /** Its name is empty while none is known. */
+    private SegmentRow row;
+
+    private Suspension storedSuspension = Suspension.NONE;
+    private @Nullable ChunkKey lossCause;
+
+    /** Whether a log operation, or a row of a chunk that may be live, shows the segment. Other objects outlive a deletion. */
+    private boolean recorded;
+
+    /** The end of the append that committed at the row's last commit time. */
     private long timedLength;
 
     /** The time of the last repaired extent, which may be an estimate. */
     private long lastExtentTimeMillis;
 
     SegmentDraft(long segmentId) {
-        this.segmentId = segmentId;
+        row = new SegmentRow(segmentId, "", 0, SegmentRow.State.OPEN, 0, 0, RetentionPolicy.KEEP_ALL, 0, 0);
     }
 
     long getId() {
-        return segmentId;
+        return row.segmentId();
     }
 
     Optional<String> findName() {
-        return Optional.ofNullable(name);
+        return Optional.of(row.name()).filter(name -> !name.isEmpty());
     }
 
     long getStartOffset() {
-        return startOffset;
+        return row.startOffset();
     }
 
     long getLength() {
-        return length;
+        return row.length();
+    }
+
+    RetentionPolicy getRetention() {
+        return row.retention();
     }
 
     boolean isDeleted() {
-        return state == SegmentRow.State.DELETED || nameUnbound;
+        return row.isDeleted();
     }
 
-    /** Returns whether only obsolete table chunks describe the segment. They can outlive the tombstone of its deletion. */
-    boolean isObsolete() {
-        return obsolete;
+    boolean isSealed() {
+        return row.state() == SegmentRow.State.SEALED;
     }
 
-    void setObsolete(boolean onlyInObsoleteChunks) {
-        obsolete = onlyInObsoleteChunks;
+    /** Returns whether the repaired container has this segment. */
+    boolean isLive() {
+        return recorded && !isDeleted();
     }
 
-    boolean hasAgeLimit() {
-        return retention.maxAgeMillis() > 0;
+    void setRecorded(boolean newRecorded) {
+        recorded = newRecorded;
     }
 
-    boolean isUncertain(Uncertainty uncertainty) {
-        return uncertainties.contains(uncertainty);
+    boolean isTailProved() {
+        return !unproved.contains(Unproved.TAIL);
+    }
+
+    Suspension getSuspension() {
+        if (unproved.contains(Unproved.TAIL) || unproved.contains(Unproved.WRITERS)) {
+            return Suspension.APPENDS;
+        }
+        return unproved.isEmpty() ? Suspension.NONE : Suspension.METADATA;
+    }
+
+    /** Returns the suspension that an earlier repair has recorded. */
+    Suspension getStoredSuspension() {
+        return storedSuspension;
     }
 
     Optional<ChunkKey> findLossCause() {
@@ -100,53 +109,51 @@ final class SegmentDraft {
 
     /** Returns an upper bound on the commit time of the byte before {@code endOffset}, given the current time. */
     long getMaxCommitTimeMillis(long endOffset, long timeMillis) {
-        return endOffset <= timedLength ? lastCommitTimeMillis : Math.max(lastCommitTimeMillis, timeMillis);
+        return endOffset <= timedLength ? row.lastCommitTimeMillis() : Math.max(row.lastCommitTimeMillis(), timeMillis);
     }
 
-    void addUncertainties(ChunkKey cause, Uncertainty... added) {
-        for (Uncertainty uncertainty : added) {
-            // Nothing follows a seal except a truncation or a deletion, which START reports.
-            if (state == SegmentRow.State.OPEN || uncertainty != Uncertainty.TAIL) {
-                uncertainties.add(uncertainty);
-            }
-        }
+    /** Records that {@code cause} may have held any operation on the segment, or its latest row. */
+    void addLostOperations(ChunkKey cause) {
         lossCause = cause;
+        unproved.add(Unproved.METADATA);
+        if (!isSealed()) {
+            unproved.add(Unproved.TAIL);
+        }
     }
 
-    void setName(String provenName) {
-        name = provenName;
+    void addLostWriters() {
+        unproved.add(Unproved.WRITERS);
+    }
+
+    void addLostMetadata() {
+        unproved.add(Unproved.METADATA);
+    }
+
+    void setName(String name) {
+        row = row.toBuilder().setName(name).build();
     }
 
     void setSubstituteName(String substitute) {
-        name = substitute;
-        nameLost = true;
+        setName(substitute);
+        addLostMetadata();
     }
 
     void markDeleted() {
-        state = SegmentRow.State.DELETED;
-    }
-
-    /** Records that the tables bind no name to the segment. It is deleted, unless the live log shows that it is newer than they are. */
-    void markNameUnbound() {
-        nameUnbound = true;
+        row = row.toBuilder().setState(SegmentRow.State.DELETED).build();
     }
 
     void raiseStartOffset(long offset) {
-        startOffset = Math.max(startOffset, offset);
         raiseLength(offset);
-    }
-
-    /** Raises the start offset to {@code offset}, below which no chunk remains, although no row proves that truncation. */
-    void assumeTruncation(long offset) {
-        assumedTruncatedBytes += Math.max(0, offset - startOffset);
-        raiseStartOffset(offset);
+        row = row.toBuilder()
+                .setStartOffset(Math.max(row.startOffset(), offset))
+                .build();
     }
 
     /** Records that the segment has reached {@code minLength}, by appends whose writers are unknown. */
     void raiseLength(long minLength) {
-        if (minLength > length) {
-            length = minLength;
-            uncertainties.add(Uncertainty.WRITERS);
+        if (minLength > row.length()) {
+            row = row.toBuilder().setLength(minLength).build();
+            addLostWriters();
         }
     }
 
@@ -154,104 +161,74 @@ final class SegmentDraft {
         lastExtentTimeMillis = Math.max(lastExtentTimeMillis, extentTimeMillis);
     }
 
-    void mergeRow(SegmentRow row) {
-        name = row.name();
-        creationToken = row.creationToken();
-        state = Comparators.max(state, row.state());
-        startOffset = Math.max(startOffset, row.startOffset());
-        recordAppend(row.length(), row.lastCommitTimeMillis());
-        if (row.retentionVersion() > retentionVersion) {
-            retention = row.retention();
-            retentionVersion = row.retentionVersion();
+    /** Merges one version of the segment's row. The name of the first one stays. */
+    void mergeRow(SegmentRow other) {
+        SegmentRow laterPolicy = other.retentionVersion() > row.retentionVersion() ? other : row;
+        row = laterPolicy.toBuilder()
+                .setName(findName().orElse(other.name()))
+                .setState(Comparators.max(row.state(), other.state()))
+                .setStartOffset(Math.max(row.startOffset(), other.startOffset()))
+                .setLength(Math.max(row.length(), other.length()))
+                .setLastCommitTimeMillis(Math.max(row.lastCommitTimeMillis(), other.lastCommitTimeMillis()))
+                .build();
+        timedLength = Math.max(timedLength, other.length());
+        storedSuspension = Comparators.max(storedSuspension, other.suspension());
+        if (other.isSuspended()) {
+            addLostMetadata();
+        }
+        if (other.suspension() == Suspension.APPENDS) {
+            unproved.add(Unproved.TAIL);
         }
     }
 
-    /** Applies {@code section}. Every later section of the live log must follow. */
+    /** Applies {@code section}. The caller reports each later loss. */
     void replaySection(SegmentOperations section) {
-        obsolete = false;
-        nameUnbound = false;
+        recorded = true;
+        List<LogOperation> operations = section.getControlOperations();
+        if (!operations.isEmpty() && operations.getFirst() instanceof LogOperation.CreateSegment create) {
+            // The log holds the segment's whole history, so no lost row matters.
+            unproved.clear();
+            mergeRow(SegmentTransition.createRow(create));
+        }
         if (section.payloadLength() > 0) {
             raiseLength(section.startOffset());
-            recordAppend(section.getEndOffset(), section.header().commitTimeMillis());
-            uncertainties.remove(Uncertainty.TAIL);
+            mergeRow(row.toBuilder()
+                    .setLength(Math.max(row.startOffset(), section.getEndOffset()))
+                    .setLastCommitTimeMillis(section.header().commitTimeMillis())
+                    .setSuspension(Suspension.NONE)
+                    .build());
+            unproved.remove(Unproved.TAIL);
         }
-        section.getControlOperations().forEach(this::applyControlOperation);
-    }
-
-    /** Returns the repaired row. The segment must have a name. */
-    SegmentRow toRow() {
-        boolean clearsRetention = isUncertain(Uncertainty.RETENTION);
-        return new SegmentRow(
-                segmentId,
-                requireNonNull(name),
-                creationToken,
-                needsSeal() ? SegmentRow.State.SEALED : state,
-                startOffset,
-                length,
-                clearsRetention ? RetentionPolicy.KEEP_ALL : retention,
-                Math.max(lastCommitTimeMillis, lastExtentTimeMillis),
-                Math.max(SegmentRow.FIRST_RETENTION_VERSION, retentionVersion + (clearsRetention ? 1 : 0)));
-    }
-
-    /** Returns what an operator must know about this segment, if anything. The segment must have a name. */
-    Optional<RepairReport.UncertainSegment> describeUncertainty() {
-        if (uncertainties.isEmpty() && !nameLost) {
-            return Optional.empty();
-        }
-        return Optional.of(new RepairReport.UncertainSegment(
-                segmentId,
-                requireNonNull(name),
-                startOffset,
-                length,
-                nameLost,
-                isUncertain(Uncertainty.TAIL),
-                isUncertain(Uncertainty.START),
-                assumedTruncatedBytes,
-                isUncertain(Uncertainty.WRITERS),
-                needsSeal(),
-                isUncertain(Uncertainty.RETENTION) ? retention : null));
-    }
-
-    private boolean needsSeal() {
-        return state == SegmentRow.State.OPEN && (isUncertain(Uncertainty.TAIL) || isUncertain(Uncertainty.WRITERS));
-    }
-
-    private void recordAppend(long endOffset, long commitTimeMillis) {
-        length = Math.max(length, endOffset);
-        timedLength = Math.max(timedLength, endOffset);
-        lastCommitTimeMillis = Math.max(lastCommitTimeMillis, commitTimeMillis);
-    }
-
-    private void applyControlOperation(LogOperation operation) {
-        switch (operation) {
-            case LogOperation.CreateSegment create -> {
-                // The log holds the segment's whole history, so no lost row matters.
-                uncertainties.clear();
-                mergeRow(new SegmentRow(
-                        segmentId,
-                        create.name(),
-                        create.creationToken(),
-                        SegmentRow.State.OPEN,
-                        0,
-                        0,
-                        create.retention(),
-                        0));
-            }
-            case LogOperation.SealSegment _ -> state = Comparators.max(state, SegmentRow.State.SEALED);
-            case LogOperation.DeleteSegment delete -> {
-                name = delete.name();
-                markDeleted();
-            }
-            case LogOperation.TruncateSegment truncate -> {
+        for (LogOperation operation : operations) {
+            if (operation instanceof LogOperation.TruncateSegment truncate) {
                 raiseStartOffset(truncate.startOffset());
-                uncertainties.removeAll(EnumSet.of(Uncertainty.START, Uncertainty.COLLECTED_START));
+            } else if (!(operation instanceof LogOperation.CreateSegment) && !isDeleted()) {
+                row = SegmentTransition.apply(row, operation);
             }
-            case LogOperation.SetRetention change -> {
-                retention = change.retention();
-                retentionVersion++;
-                uncertainties.remove(Uncertainty.RETENTION);
-            }
-            case LogOperation.WriterOperation _, LogOperation.AttributeOperation _ -> {}
         }
+    }
+
+    /** Ends the suspension. */
+    void resolve(Decision.Resolve decision) {
+        unproved.clear();
+        if (!decision.keepsRetention() && !row.retention().equals(RetentionPolicy.KEEP_ALL)) {
+            row = row.toBuilder().replaceRetention(RetentionPolicy.KEEP_ALL).build();
+        }
+        switch (decision.action()) {
+            case SEAL -> row = row.toBuilder().setState(SegmentRow.State.SEALED).build();
+            case DELETE -> markDeleted();
+            case REOPEN -> {}
+        }
+    }
+
+    /** Returns the repaired row. */
+    SegmentRow toRow() {
+        SegmentRow.Builder repaired = row.toBuilder()
+                .setSuspension(isDeleted() ? Suspension.NONE : getSuspension())
+                .setLastCommitTimeMillis(Math.max(row.lastCommitTimeMillis(), lastExtentTimeMillis));
+        if (row.retentionVersion() < SegmentRow.FIRST_RETENTION_VERSION) {
+            repaired.replaceRetention(RetentionPolicy.KEEP_ALL);
+        }
+        return repaired.build();
     }
 }

@@ -1,252 +1,298 @@
 package io.epochstore.core.tools.repair;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Streams;
+import com.google.common.collect.TreeRangeSet;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.chunk.ChunkReader;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.format.metadata.TimeIndex;
 import io.epochstore.core.tools.inspect.RangeReader;
 import io.epochstore.core.tools.inspect.StoredRange;
 import io.epochstore.core.tools.repair.ByteSource.Role;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Turns rows, listed keys and log sections into {@link ByteSource}s. Thread-safe; methods block. */
 final class SourceResolver {
-    private static final int MAX_PROBE_BYTES = 1 << 20;
+    private static final int MAX_READ_BYTES = 2 << 20;
+    private static final int PARTS_PER_SPLIT = 32;
 
     private final RepairContext context;
-    private final Disposal disposal;
-    private final LogSalvage log;
-    private final RestorePoints restorePoints;
-    private final DiscardedChunks discardedChunks;
-    private final SpareChunks spareChunks;
+    private final Survey survey;
+    private final SurvivingTables tables;
+    private final SurvivingRows rows;
+    private final boolean assumesOneHistory;
     private final Predicate<ChunkKey> isUnreliable;
     private final RangeReader reader;
-    private final Set<ChunkKey> corruptFooterKeys = ConcurrentHashMap.newKeySet();
 
-    /** Creates a resolver that verifies the payload of each damaged chunk, and of each for which {@code isUnreliable} holds. */
+    /** Creates a resolver that verifies the payload of each damaged chunk, and of each in {@code unreliableKeys}. */
     SourceResolver(
             RepairContext context,
-            Disposal disposal,
-            LogSalvage log,
-            RestorePoints restorePoints,
-            DiscardedChunks discardedChunks,
-            SpareChunks spareChunks,
-            Predicate<ChunkKey> isUnreliable) {
+            Survey survey,
+            SurvivingTables tables,
+            SurvivingRows rows,
+            boolean assumesOneHistory,
+            Set<String> unreliableKeys) {
         this.context = context;
-        this.disposal = disposal;
-        this.log = log;
-        this.restorePoints = restorePoints;
-        this.discardedChunks = discardedChunks;
-        this.spareChunks = spareChunks;
-        this.isUnreliable = isUnreliable.or(context::isDamaged).or(context::isRetired);
-        this.reader =
-                new RangeReader(context.getStore(), context.getEnvironment().scheduler());
+        this.survey = survey;
+        this.tables = tables;
+        this.rows = rows;
+        this.assumesOneHistory = assumesOneHistory;
+        isUnreliable = key -> context.isDamaged(key)
+                || context.isRetired(key)
+                || (!unreliableKeys.isEmpty() && unreliableKeys.contains(key.format()));
+        reader = new RangeReader(context.getStore(), context.getEnvironment().scheduler());
     }
 
-    /** Returns the sources in {@code page}. A chunk that is absent and may have been collected yields none. */
-    List<ByteSource> resolvePage(EvidencePages.Page page) {
-        List<ByteSource> sources = new ArrayList<>();
-        List<Supplier<List<ByteSource>>> lookups = new ArrayList<>();
+    /** Returns the sources in {@code page} that end above {@code startOffset}, and all from other lineages. */
+    List<ByteSource> resolvePage(SourcePages.Page page, long startOffset) {
         Set<ChunkKey> rowKeys = new HashSet<>();
-        for (EvidencePages.SurvivingExtent extent : page.rows()) {
-            rowKeys.add(extent.row().chunk());
-            if ((extent.exact() || extent.listed())
-                    && !extent.row().isInLog()
-                    && !isUnreliable.test(extent.row().chunk())) {
+        Set<ChunkExtent> rowExtents = new HashSet<>();
+        List<ByteSource> sources = new ArrayList<>();
+        for (SourcePages.SurvivingExtent extent : page.rows()) {
+            if (!extent.row().isDamaged()) {
+                rowKeys.add(extent.row().chunk());
+                rowExtents.add(extent.row().getLocation());
+            }
+            if (extent.row().getEndOffset() > startOffset) {
                 sources.addAll(resolveRow(extent));
-            } else {
-                lookups.add(() -> resolveRow(extent));
             }
         }
-        page.segmentChunks().stream()
+        List<SegmentChunkKey> unreferencedKeys = page.segmentChunks().stream()
                 .filter(key -> !rowKeys.contains(key))
-                .forEach(key -> lookups.add(() -> readFooter(key).stream()
-                        .flatMap(extent -> resolveExtent(extent).stream())
-                        .toList()));
-        page.packedExtents().forEach(extent -> lookups.add(() -> resolveExtent(extent)));
-        page.sections().forEach(section -> lookups.add(() -> resolveSection(section)));
-        context.mapInParallel(lookups, Supplier::get).forEach(sources::addAll);
-        List<ByteSource> damaged =
-                sources.stream().filter(source -> source.role() == Role.DAMAGED).toList();
-        if (!damaged.isEmpty()) {
-            List<ChunkExtent> spares = spareChunks.findExtents(
-                    page.segmentId(),
-                    damaged.stream().mapToLong(ByteSource::startOffset).min().orElseThrow(),
-                    damaged.stream().mapToLong(ByteSource::endOffset).max().orElseThrow(),
-                    rowKeys);
-            context.mapInParallel(spares, spare -> resolveSpare(spare, damaged)).forEach(sources::addAll);
-        }
-        return sources;
+                .toList();
+        Stream.concat(
+                        context.mapInParallel(unreferencedKeys, this::readFooter).stream()
+                                .flatMap(List::stream),
+                        page.packedExtents().stream().filter(extent -> !rowExtents.contains(extent)))
+                .map(extent ->
+                        ByteSource.of(new StoredRange.Checkpointed(extent), classifyExtent(extent), Optional.empty()))
+                .forEach(source -> sources.addAll(splitAtProvedLimit(page.segmentId(), source)));
+        page.sections().forEach(section -> sources.addAll(resolveSection(section)));
+        sources.removeIf(source -> source.endOffset() <= startOffset
+                && survey.ancestry().contains(source.getKey().epoch()));
+        Predicate<ByteSource> isSuspect =
+                source -> source.range().listCopies().stream().anyMatch(isUnreliable);
+        List<ByteSource> verified = verifySources(sources, isSuspect);
+        // No check reads an unreferenced chunk, and the damaged chunks of earlier repairs are among them.
+        RangeSet<Long> gaps = TreeRangeSet.create();
+        verified.stream().filter(source -> !source.isReadable()).forEach(source -> gaps.add(source.getOffsets()));
+        verified = verifySources(
+                verified,
+                source ->
+                        source.role() == Role.SPARE && gaps.intersects(source.getOffsets()) && !isSuspect.test(source));
+        return assumesOneHistory ? rejectContradictions(verified, rowExtents) : verified;
     }
 
-    /** Returns the parts of {@code spare} that can replace bytes of the {@code damaged} sources. */
-    private List<ByteSource> resolveSpare(ChunkExtent spare, List<ByteSource> damaged) {
-        List<ByteSource> parts = new ArrayList<>();
-        for (ByteSource readable :
-                verifySource(ByteSource.of(new StoredRange.Checkpointed(spare), Role.SPARE, Optional.empty()))) {
-            for (ByteSource original : damaged) {
-                long startOffset = Math.max(readable.startOffset(), original.startOffset());
-                long endOffset = Math.min(readable.endOffset(), original.endOffset());
-                if (startOffset < endOffset && restorePoints.canReplace(spare.chunk(), original.getKey())) {
-                    parts.add(readable.slice(startOffset, endOffset));
-                }
-            }
-        }
-        return parts;
-    }
-
-    /** Returns the extents of a chunk that no row is known to reference. Only a corrupt footer of an unmarked one is damage. */
+    /** Returns the extents of a chunk that no row is known to reference. A corrupt footer is damage if its row may be lost. */
     List<ChunkExtent> readFooter(ChunkKey key) {
         try {
-            if (disposal.isDead(key) && !isStored(key)) {
-                return List.of();
-            }
             return context.getStore()
-                    .rereadOnFailure(() -> new ChunkReader(context.getStore(), reader.scheduler()).readFooter(key));
+                    .rereadOnFailure(() -> isCollected(key)
+                            ? List.<ChunkExtent>of()
+                            : new ChunkReader(context.getStore(), reader.scheduler()).readFooter(key));
         } catch (CorruptObjectException failure) {
-            if (!failure.isMissing() && !disposal.isDead(key)) {
-                corruptFooterKeys.add(key);
+            boolean mayBeLive = tables.isOutdated()
+                    || tables.findLossCause(Table.EXTENTS.encodeKey()).isPresent();
+            if (failure.isRefused() || (!failure.isMissing() && mayBeLive && !isMarked(key))) {
                 context.addDamage(failure);
             }
             return List.of();
         }
     }
 
-    /** Returns the lowest offset of {@code segmentId} that an unmarked chunk with a corrupt footer may hold, of those read so far. */
-    long findFirstUnknownOffset(long segmentId) {
-        return corruptFooterKeys.stream()
-                .filter(key -> !(key instanceof SegmentChunkKey chunk) || chunk.segmentId() == segmentId)
-                .mapToLong(key -> key instanceof SegmentChunkKey chunk ? chunk.startOffset() : 0)
-                .min()
-                .orElse(Long.MAX_VALUE);
+    /** A fenced owner may have deleted a marked chunk since the listing. */
+    private boolean isCollected(ChunkKey key) {
+        return isMarked(key) && !context.getStore().objects().exists(key.format());
     }
 
-    /** Returns whether {@code key} is of a discarded history, and so does not show that its segment exists. */
-    boolean isDiscarded(ChunkKey key) {
-        return discardedChunks.contains(key) && disposal.isDead(key);
-    }
-
-    boolean isRetained(ChunkKey key) {
-        return discardedChunks.contains(key) && discardedChunks.isRetained(key);
-    }
-
-    private List<ByteSource> resolveRow(EvidencePages.SurvivingExtent extent) {
+    private List<ByteSource> resolveRow(SourcePages.SurvivingExtent extent) {
         ExtentRow row = extent.row();
         Optional<TimeIndex> times = Optional.of(row.timeIndex());
-        if (row.isDamaged()) {
-            var unreadable = List.of(
-                    ByteSource.of(new StoredRange.Damaged(row), row.isLost() ? Role.LOST : Role.DAMAGED, times));
-            return row.isLost()
-                    ? unreadable
-                    : context.tryRead(() -> reader.readSection(row))
-                            .map(section -> verifySource(ByteSource.of(section, Role.RELOCATED, times)))
-                            .orElse(unreadable);
+        if (row.isLost()) {
+            return List.of(ByteSource.of(new StoredRange.Damaged(row), Role.LOST, times));
         }
-        if (!extent.exact() && !extent.listed() && !context.isDamaged(row.chunk()) && !isStored(row.chunk())) {
+        boolean absent = !extent.listed();
+        if (absent && !extent.exact() && !row.isInLog() && !context.isDamaged(row.chunk())) {
+            // A lost row may have replaced this one. The footer of that row's chunk describes the same bytes.
             return List.of();
         }
-        Role role = extent.exact() ? Role.REFERENCED : classifyExtent(row.getLocation());
-        return verifySource(ByteSource.of(new StoredRange.Checkpointed(row.getLocation()), role, times));
-    }
-
-    private List<ByteSource> resolveExtent(ChunkExtent extent) {
-        return findRoleWithoutRow(extent)
-                .map(role -> verifySource(ByteSource.of(new StoredRange.Checkpointed(extent), role, Optional.empty())))
-                .orElse(List.of());
-    }
-
-    private Optional<Role> findRoleWithoutRow(ChunkExtent extent) {
-        ChunkKey key = extent.chunk();
-        boolean discarded = discardedChunks.contains(key);
-        if (!discarded && (!restorePoints.precedesRestore(key) || disposal.mayReplaceLostCompaction(extent))) {
-            return Optional.of(classifyExtent(extent));
+        if (row.isInLog()) {
+            return List.of(context.tryRead(() -> reader.readSection(row))
+                    .map(section ->
+                            ByteSource.of(section, Role.RELOCATED, times).slice(row.startOffset(), row.getEndOffset()))
+                    .orElseGet(() -> ByteSource.of(new StoredRange.Damaged(row), Role.DAMAGED, times)));
         }
-        if (discarded
-                ? !disposal.isDead(key) && discardedChunks.mayExtend(extent.segmentId())
-                : !disposal.isDead(extent) && disposal.mayLackRow(extent)) {
-            // No row may reference a discarded chunk, since a later repair would not find that reference.
-            return Optional.of(discarded ? Role.RELOCATED : Role.UNMARKED);
-        }
-        return discarded && discardedChunks.canFillGaps(key) ? Optional.of(Role.DISCARDED) : Optional.empty();
-    }
-
-    private List<ByteSource> resolveSection(SegmentOperations section) {
-        return verifySource(ByteSource.of(
-                new StoredRange.Logged(section, log.listCopies(section.header())),
-                disposal.isDead(section.header().key()) ? Role.FALLBACK : Role.RELOCATED,
-                Optional.of(
-                        TimeIndex.of(section.getEndOffset(), section.header().commitTimeMillis()))));
+        var source = ByteSource.of(
+                new StoredRange.Checkpointed(row.getLocation()),
+                extent.exact() ? Role.REFERENCED : isMarked(row.chunk()) ? Role.SPARE : Role.UNMARKED,
+                times);
+        return absent && !isUnreliable.test(row.chunk()) ? verifySource(source) : List.of(source);
     }
 
     private Role classifyExtent(ChunkExtent extent) {
-        if (disposal.isDead(extent)) {
-            return disposal.mayReplaceLostCompaction(extent) ? Role.RELOCATED : Role.FALLBACK;
-        }
-        return discardedChunks.lacksIntent(extent.chunk()) ? Role.RELOCATED : Role.UNMARKED;
+        boolean mayLackRow = tables.isOutdated()
+                || tables.findLossCause(Table.EXTENTS.encodeKey(extent.segmentId(), extent.getEndOffset()))
+                        .isPresent()
+                || rows.isAdopted(extent.segmentId());
+        return mayLackRow && !isMarked(extent.chunk()) ? Role.UNMARKED : Role.SPARE;
     }
 
-    private boolean isStored(ChunkKey key) {
-        return context.getStore().objects().exists(key.format());
+    /** An intent counts as a mark, since its owner may have abandoned it in a record that was written after the fence. */
+    private boolean isMarked(ChunkKey key) {
+        JournalState version = survey.journal().getVersion();
+        return rows.isMarked(key) || version.isMarked(key) || version.intents().contains(key);
     }
 
-    /** Splits a source in an unreliable chunk into its readable parts. */
-    private List<ByteSource> verifySource(ByteSource source) {
-        if (source.range().listCopies().stream().noneMatch(isUnreliable)) {
+    private List<ByteSource> resolveSection(SegmentOperations section) {
+        SurvivingLog.Chunk chunk = survey.log().getChunk(section.header());
+        var source = ByteSource.of(
+                new StoredRange.Logged(section, chunk.copies()),
+                chunk.live() ? Role.RELOCATED : chunk.committed() ? Role.SPARE : Role.UNPROVED,
+                Optional.of(
+                        TimeIndex.of(section.getEndOffset(), section.header().commitTimeMillis())));
+        return source.role() == Role.SPARE ? splitAtProvedLimit(section.segmentId(), source) : List.of(source);
+    }
+
+    /** Separates the part of {@code source}, which no row references, that may be from a discarded history. */
+    private List<ByteSource> splitAtProvedLimit(long segmentId, ByteSource source) {
+        long epoch = source.getKey().epoch();
+        long limitOffset = survey.ancestry().isAmbiguous(epoch) && !assumesOneHistory
+                ? 0
+                : survey.ancestry().findProvedLimit(epoch, segmentId);
+        if (limitOffset >= source.endOffset()) {
             return List.of(source);
         }
+        ByteSource unproved = source.withRole(Role.UNPROVED);
+        return limitOffset <= source.startOffset()
+                ? List.of(unproved)
+                : List.of(
+                        source.withRole(Role.SPARE).slice(source.startOffset(), limitOffset),
+                        unproved.slice(limitOffset, source.endOffset()));
+    }
+
+    /** The operator's assumption does not cover a chunk whose bytes differ from those of another source. */
+    private List<ByteSource> rejectContradictions(List<ByteSource> sources, Set<ChunkExtent> rowExtents) {
+        Predicate<ByteSource> isCandidate = source -> source.isReadable() && source.role() != Role.UNPROVED;
+        Predicate<ByteSource> isAssumed =
+                source -> survey.ancestry().isAmbiguous(source.getKey().epoch())
+                        && (source.range() instanceof StoredRange.Checkpointed(ChunkExtent extent)
+                                ? !rowExtents.contains(extent)
+                                : source.role() == Role.SPARE);
+        return context.mapPayloadsInParallel(
+                sources,
+                source -> isCandidate.and(isAssumed).test(source)
+                                && sources.stream()
+                                        .filter(other ->
+                                                !other.getKey().equals(source.getKey()) && isCandidate.test(other))
+                                        .anyMatch(other -> hasDifferentBytes(source, other))
+                        ? source.withRole(Role.UNPROVED)
+                        : source);
+    }
+
+    private boolean hasDifferentBytes(ByteSource source, ByteSource other) {
+        long endOffset = Math.min(source.endOffset(), other.endOffset());
+        for (long offset = Math.max(source.startOffset(), other.startOffset());
+                offset < endOffset;
+                offset += MAX_READ_BYTES) {
+            long partEnd = Math.min(endOffset, offset + MAX_READ_BYTES);
+            if (!Arrays.equals(
+                    context.readSource(source.slice(offset, partEnd)),
+                    context.readSource(other.slice(offset, partEnd)))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private List<ByteSource> verifySources(List<ByteSource> sources, Predicate<ByteSource> isSelected) {
+        Map<Boolean, List<ByteSource>> bySelection =
+                sources.stream().collect(Collectors.partitioningBy(isSelected.and(ByteSource::isReadable)));
+        List<ByteSource> verified = new ArrayList<>(requireNonNull(bySelection.get(false)));
+        context.mapPayloadsInParallel(requireNonNull(bySelection.get(true)), this::verifySource)
+                .forEach(verified::addAll);
+        return verified;
+    }
+
+    /** Splits {@code source} into its readable parts, which must be copied. */
+    private List<ByteSource> verifySource(ByteSource source) {
         List<ByteSource> parts = new ArrayList<>();
-        boolean live = source.isLive();
-        if (live) {
+        if (source.isLive()) {
             parts.add(source.withRole(Role.DAMAGED));
         }
-        addReadableParts(
-                live ? source.withRole(Role.RELOCATED) : source, listChecksumBoundaries(source.range()), parts);
+        for (ByteSource part : findReadableParts(
+                source.isLive() ? source.withRole(Role.RELOCATED) : source, listChecksumBoundaries(source))) {
+            boolean continuesLast = !parts.isEmpty()
+                    && parts.getLast().role() == part.role()
+                    && parts.getLast().endOffset() == part.startOffset();
+            parts.add(continuesLast ? part.slice(parts.removeLast().startOffset(), part.endOffset()) : part);
+        }
         return parts;
     }
 
-    /** Bisects, so that one corrupt block or append costs a logarithmic number of requests. */
-    private void addReadableParts(ByteSource source, List<Long> boundaries, List<ByteSource> parts) {
-        int length = Math.toIntExact(boundaries.getLast() - boundaries.getFirst());
+    /** Splits a failing range, so that corrupt blocks or appends cost a logarithmic number of round trips. */
+    private List<ByteSource> findReadableParts(ByteSource source, List<Long> boundaries) {
+        ByteSource part = source.slice(boundaries.getFirst(), boundaries.getLast());
         boolean divisible = boundaries.size() > 2;
-        if (!divisible || length <= MAX_PROBE_BYTES) {
+        if (!divisible || part.endOffset() - part.startOffset() <= MAX_READ_BYTES) {
             try {
-                var _ = context.getStore()
-                        .rereadOnFailure(() -> reader.readBytes(source.range(), boundaries.getFirst(), length));
-                parts.add(source.slice(boundaries.getFirst(), boundaries.getLast()));
-                return;
-            } catch (CorruptObjectException failure) {
-                if (source.isLive()) {
+                var _ = context.readSource(part);
+                return List.of(part);
+            } catch (SourceChangedException unreadable) {
+                CorruptObjectException failure = unreadable.getFailure();
+                if (source.isLive() || failure.isRefused()) {
                     context.addDamage(failure);
                 }
-                divisible &= !failure.isMissing() && !failure.isRefused();
+                if (!divisible || failure.isMissing()) {
+                    return List.of();
+                }
             }
         }
-        if (divisible) {
-            int middleIndex = boundaries.size() / 2;
-            addReadableParts(source, boundaries.subList(0, middleIndex + 1), parts);
-            addReadableParts(source, boundaries.subList(middleIndex, boundaries.size()), parts);
-        }
+        int lastIndex = boundaries.size() - 1;
+        int step = Math.ceilDiv(lastIndex, PARTS_PER_SPLIT);
+        List<List<Long>> splits = IntStream.iterate(0, index -> index < lastIndex, index -> index + step)
+                .mapToObj(index -> boundaries.subList(index, Math.min(lastIndex, index + step) + 1))
+                .toList();
+        return context.mapInParallel(splits, split -> findReadableParts(source, split)).stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
-    private static List<Long> listChecksumBoundaries(StoredRange range) {
-        Stream<Long> startOffsets = range instanceof StoredRange.Logged logged
-                ? logged.operations().streamAppendOffsets().boxed()
-                : Stream.iterate(
-                        range.getStartOffset(),
-                        offset -> offset < range.getEndOffset(),
-                        offset -> offset + ChunkExtent.BLOCK_BYTES);
-        return Stream.concat(startOffsets, Stream.of(range.getEndOffset())).toList();
+    private static List<Long> listChecksumBoundaries(ByteSource source) {
+        LongStream startOffsets = switch (source.range()) {
+            case StoredRange.Logged logged -> logged.operations().streamAppendOffsets();
+            case StoredRange.Checkpointed(ChunkExtent extent) ->
+                LongStream.iterate(
+                        extent.startOffset(),
+                        offset -> offset < extent.getEndOffset(),
+                        offset -> offset + extent.getBlockBytes());
+            case StoredRange.Damaged _ -> LongStream.empty();
+        };
+        return Streams.concat(
+                        Stream.of(source.startOffset()),
+                        startOffsets
+                                .filter(offset -> offset > source.startOffset() && offset < source.endOffset())
+                                .boxed(),
+                        Stream.of(source.endOffset()))
+                .toList();
     }
 }

@@ -19,11 +19,9 @@ import io.epochstore.core.format.log.LogQuorum;
 import io.epochstore.core.format.log.StoredLogHeader;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,7 +37,6 @@ final class SurvivingSlots<T> {
     private final RepairContext context;
     private final ContainerStore store;
     private final SlotAccess<T> access;
-    private final Map<Long, List<? extends SystemChunkKey>> sealCopies = new ConcurrentHashMap<>();
     private final NavigableMap<Long, Long> sizesByOffset = new ConcurrentSkipListMap<>();
     private final NavigableMap<Long, T> contents = new ConcurrentSkipListMap<>();
     private final NavigableSet<Long> seals = new ConcurrentSkipListSet<>();
@@ -54,15 +51,12 @@ final class SurvivingSlots<T> {
 
     private volatile boolean sealedByOwner;
 
-    /** What a slot holds, and which of its copies were seen to hold that. */
-    private record Observed<T>(Slot<T> slot, List<? extends SystemChunkKey> copies) {}
-
     /** What differs between a journal and a log. {@code seal} creates the fence, reads the slot, and seals it unless it is
      * written. A defective store could replace a slot that has committed since an earlier read. */
     private record SlotAccess<T>(
             LongFunction<List<? extends SystemChunkKey>> listCopies,
-            LongFunction<Observed<T>> read,
-            BiFunction<Long, byte[], Observed<T>> seal) {}
+            LongFunction<Slot<T>> read,
+            BiFunction<Long, byte[], Slot<T>> seal) {}
 
     private SurvivingSlots(RepairContext context, SlotAccess<T> access) {
         this.context = context;
@@ -84,35 +78,26 @@ final class SurvivingSlots<T> {
 
     static SurvivingSlots<JournalRecord> listJournal(RepairContext context, long epoch) {
         ContainerStore store = context.getStore();
-        EpochPlacement placement = PlacementSalvage.findPlacement(context, epoch);
+        EpochPlacement placement = SurvivingPlacement.findPlacement(context, epoch);
         LongFunction<JournalKey> keys = offset -> placement.getJournalKey(store.containerId(), epoch, offset);
         LongFunction<Slot<JournalRecord>> read = offset -> JournalRecord.readSlot(store, keys.apply(offset));
         var fences = new Fences();
         return new SurvivingSlots<>(
-                context,
-                new SlotAccess<>(
-                        offset -> List.of(keys.apply(offset)),
-                        offset -> new Observed<>(read.apply(offset), List.of(keys.apply(offset))),
-                        (offset, seal) -> {
-                            if (store.buckets()
-                                    .getRecord()
-                                    .isRetired(keys.apply(offset).bucket())) {
-                                return new Observed<>(new Slot.Sealed<>(0), List.of(keys.apply(offset)));
-                            }
-                            fences.ensureCreated(
-                                    store, FenceKey.ofJournal(store.containerId(), epoch, placement.journalBucket()));
-                            return new Observed<>(
-                                    read.apply(offset) instanceof Slot.Written<JournalRecord> written
-                                            ? written
-                                            : SlotWriter.sealSlot(
-                                                    store, keys.apply(offset), seal, () -> read.apply(offset)),
-                                    List.of(keys.apply(offset)));
-                        }));
+                context, new SlotAccess<>(offset -> List.of(keys.apply(offset)), read, (offset, seal) -> {
+                    if (store.buckets().getRecord().isRetired(keys.apply(offset).bucket())) {
+                        return new Slot.Sealed<>(0);
+                    }
+                    fences.ensureCreated(
+                            store, FenceKey.ofJournal(store.containerId(), epoch, placement.journalBucket()));
+                    return read.apply(offset) instanceof Slot.Written<JournalRecord> written
+                            ? written
+                            : SlotWriter.sealSlot(store, keys.apply(offset), seal, () -> read.apply(offset));
+                }));
     }
 
     static SurvivingSlots<StoredLogHeader> listLog(RepairContext context, long epoch) {
         return listLog(
-                context, epoch, PlacementSalvage.findPlacement(context, epoch).logBuckets());
+                context, epoch, SurvivingPlacement.findPlacement(context, epoch).logBuckets());
     }
 
     static SurvivingSlots<StoredLogHeader> listLog(RepairContext context, long epoch, List<Integer> buckets) {
@@ -124,12 +109,12 @@ final class SurvivingSlots<T> {
                 context,
                 new SlotAccess<>(
                         copies::apply,
-                        offset -> toObserved(quorum.readAllCopies(copies.apply(offset))),
+                        offset -> quorum.readAllCopies(copies.apply(offset)).slot(),
                         (offset, seal) -> sealLogSlot(context, quorum, copies.apply(offset), seal, fences)));
     }
 
     /** A retired bucket accepts no commit, as if every slot were sealed, but says nothing about an earlier one. */
-    private static Observed<StoredLogHeader> sealLogSlot(
+    private static Slot<StoredLogHeader> sealLogSlot(
             RepairContext context, LogQuorum quorum, List<LogKey> copies, byte[] seal, Fences fences) {
         BucketRecord buckets = context.getStore().buckets().getRecord();
         List<LogKey> retired =
@@ -138,15 +123,11 @@ final class SurvivingSlots<T> {
                 copies.stream().filter(copy -> !retired.contains(copy)).toList();
         int majority = LogQuorum.computeMajority(copies.size());
         if (retired.size() >= majority) {
-            return new Observed<>(new Slot.Sealed<>(0), retired.subList(0, majority));
+            return new Slot.Sealed<>(0);
         }
         quorum.createFence(surviving, fences);
         LogQuorum.Observation stored = quorum.readAllCopies(surviving);
-        return toObserved(stored.slot() instanceof Slot.Written ? stored : quorum.sealSlot(surviving, seal, fences));
-    }
-
-    private static Observed<StoredLogHeader> toObserved(LogQuorum.Observation observation) {
-        return new Observed<>(observation.slot(), observation.copies());
+        return (stored.slot() instanceof Slot.Written ? stored : quorum.sealSlot(surviving, seal, fences)).slot();
     }
 
     /** Returns the first copy of a slot. */
@@ -158,23 +139,9 @@ final class SurvivingSlots<T> {
         return access.listCopies().apply(offset);
     }
 
-    /** Returns the copies that seal {@code offset}, or all copies if that seal is corrupt or only assumed. */
-    List<? extends SystemChunkKey> listSealCopies(long offset) {
-        return sealCopies.getOrDefault(offset, listCopies(offset));
-    }
-
     /** Returns the slots that were listed, or have been found or sealed since. */
     NavigableSet<Long> getStoredOffsets() {
         return sizesByOffset.navigableKeySet();
-    }
-
-    /** Returns whether {@code key} is the first copy of the slot after the last stored one. */
-    boolean isListedEnd(SystemChunkKey key) {
-        return !sizesByOffset.isEmpty() && key.equals(getKey(sizesByOffset.lastKey() + 1));
-    }
-
-    NavigableSet<Long> getSeals() {
-        return seals;
     }
 
     Optional<T> findContent(long offset) {
@@ -210,11 +177,6 @@ final class SurvivingSlots<T> {
         if (endOffset > 0) {
             missingOffsets.add(endOffset - 1);
         }
-    }
-
-    /** Returns whether any slot that was read has the owner's content. */
-    boolean hasWrittenSlot() {
-        return !writtenOffsets.isEmpty();
     }
 
     /** Returns the slot after the last one that the owner is known or reported to have written. */
@@ -277,8 +239,8 @@ final class SurvivingSlots<T> {
         }
         try {
             recordSlot(offset, store.rereadOnFailure(() -> {
-                Observed<T> observed = access.read().apply(offset);
-                if (observed.slot() instanceof Slot.Absent && (committed || sizesByOffset.containsKey(offset))) {
+                Slot<T> observed = access.read().apply(offset);
+                if (observed instanceof Slot.Absent && (committed || sizesByOffset.containsKey(offset))) {
                     throw newMissingException(offset);
                 }
                 return observed;
@@ -293,12 +255,11 @@ final class SurvivingSlots<T> {
         }
     }
 
-    private void recordSlot(long offset, Observed<T> observed) {
-        switch (observed.slot()) {
+    private void recordSlot(long offset, Slot<T> observed) {
+        switch (observed) {
             case Slot.Absent<T> _ -> {}
             case Slot.Sealed<T>(long committedOffset) -> {
                 seals.add(offset);
-                sealCopies.put(offset, observed.copies());
                 if (committedOffset > 0) {
                     sealedByOwner = true;
                 }

@@ -40,6 +40,8 @@ class FsckResumptionTest {
                 Map.of(),
                 List.of(),
                 List.of(),
+                List.of(),
+                List.of(),
                 List.of());
 
         new Simulation(1)

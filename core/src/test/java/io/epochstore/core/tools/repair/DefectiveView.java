@@ -20,8 +20,8 @@ record DefectiveView(ObjectStore delegate, Predicate<String> isUnlisted, Predica
         return new DefectiveView(delegate, key -> key.contains("/pack/") || key.contains("/segment/"), _ -> false);
     }
 
-    static ObjectStore dropLogSeals(ObjectStore delegate) {
-        return new DefectiveView(delegate, _ -> false, key -> key.contains("/log/"));
+    static ObjectStore dropSealsAndFences(ObjectStore delegate) {
+        return new DefectiveView(delegate, _ -> false, key -> key.contains("/log/") || key.contains("/fence/"));
     }
 
     @Override

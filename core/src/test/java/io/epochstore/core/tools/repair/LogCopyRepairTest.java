@@ -143,7 +143,7 @@ class LogCopyRepairTest {
     }
 
     @Test
-    void repairMarksEveryCopyOfTheInheritedLog() {
+    void repairLeaksNoCopyOfTheInheritedLog() {
         runScenario(scenario -> {
             scenario.corruptAppend(0, 0);
             scenario.assertLosslessRepair();

@@ -13,12 +13,12 @@ import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.metadata.Counter;
+import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.format.table.SalvagedChunk.KeyRange;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import java.util.ArrayList;
@@ -58,12 +58,16 @@ class LostMetadataRepairTest {
                             cluster.getObjects().keySet().removeAll(List.of(recordKey, tableKey));
 
                             cluster.runRepair();
+                            cluster.commitDecision(new Decision.Adopt(_ -> true));
                             fixture.replaceOwner();
 
                             assertThat(fixture.getInfo())
                                     .as("after the loss of %s and %s", recordKey, tableKey)
-                                    .returns(true, SegmentInfo::sealed)
-                                    .returns(RetentionPolicy.KEEP_ALL, SegmentInfo::retention);
+                                    .matches(
+                                            info -> info.suspended()
+                                                    || (info.sealed()
+                                                            && info.retention().equals(RetentionPolicy.KEEP_ALL)),
+                                            "suspended or unchanged");
                             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa".repeat(checkpointCount));
                         });
                     }
@@ -91,7 +95,7 @@ class LostMetadataRepairTest {
             RepairReport report = fixture.repairOnce();
 
             boolean isUndone = fixture.getInfo().retention().equals(SIZE_LIMIT)
-                    && report.uncertainSegments().isEmpty();
+                    && report.suspendedSegments().isEmpty();
             assertThat(isUndone).isFalse();
         });
     }
@@ -180,7 +184,7 @@ class LostMetadataRepairTest {
 
     /** The lost records have published the last chunks of level 0, and the merge that these caused. */
     @Test
-    void lossOfTheRecordsOfAFlushAndItsMergeSealsNothing() {
+    void lossOfTheRecordsOfAFlushAndItsMergeLosesNoByte() {
         RepairTest.runScenario((cluster, fixture) -> {
             fixture.appendText("aa");
             cluster.await(fixture.owner.container().checkpointNow());
@@ -198,7 +202,7 @@ class LostMetadataRepairTest {
             assertThat(cluster.getObjects()).doesNotContainKey(inputKey);
             corruptRecords(fixture, start);
 
-            assertThat(fixture.repairOnce().uncertainSegments()).isEmpty();
+            assertThat(fixture.repairOnce().lostRanges()).isEmpty();
 
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaaabbbb");
         });
@@ -227,9 +231,10 @@ class LostMetadataRepairTest {
             RepairReport report =
                     repairLostTableAndRecords(fixture, lostTable.key().format(), start);
 
-            KnownBug.expectFailure(
-                    "bug-repair-hides-lost-table-chunk",
-                    () -> assertThat(report.segmentsMayBeMissing()).isTrue());
+            assertThat(report.segmentsMayBeMissing()).isTrue();
+            assertThat(report.suspendedSegments())
+                    .extracting(FsckReport.SuspendedSegment::unproved)
+                    .containsExactly(Suspension.APPENDS);
         });
     }
 
@@ -260,8 +265,8 @@ class LostMetadataRepairTest {
             fixture.damageObject(journal.tables().getLast().key().format(), InjectedDamage.Kind.DELETE);
             fixture.damageObject(journal.getJournalKey(journal.offset() - 2).format(), InjectedDamage.Kind.DELETE);
 
-            assertThat(fixture.repairOnce().uncertainSegments()).hasSize(1);
-            assertThat(fixture.getInfo().sealed()).isTrue();
+            assertThat(fixture.repairOnce().suspendedSegments()).hasSize(1);
+            assertThat(fixture.getInfo().suspended()).isTrue();
         });
     }
 
@@ -276,8 +281,8 @@ class LostMetadataRepairTest {
             fixture.damageObject(journal.tables().getLast().key().format(), InjectedDamage.Kind.DELETE);
             fixture.damageObject("c3/epoch/E2", InjectedDamage.Kind.DELETE);
 
-            assertThat(fixture.repairOnce().uncertainSegments()).hasSize(1);
-            assertThat(fixture.getInfo().sealed()).isTrue();
+            assertThat(fixture.repairOnce().suspendedSegments()).hasSize(1);
+            assertThat(fixture.getInfo().suspended()).isTrue();
         });
     }
 
@@ -298,7 +303,7 @@ class LostMetadataRepairTest {
             assertThat(fixture.repairOnce().damagedObjects())
                     .extracting(Problem::subject)
                     .contains(logKey);
-            assertThat(fixture.getInfo().sealed()).isTrue();
+            assertThat(fixture.getInfo().suspended()).isTrue();
         });
     }
 
@@ -323,15 +328,18 @@ class LostMetadataRepairTest {
             fixture.collectGarbage();
             fixture.damageObject("c3/E1/journal/O1", kind);
 
-            assertThat(fixture.repairOnce().quarantinedObjects()).isEmpty();
+            assertThat(fixture.repairOnce().suspendedSegments()).isEmpty();
+            fixture.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false));
+            fixture.collectGarbage();
             assertThat(cluster.getObjects().keySet()).contains("c3/E1/journal/O1");
         });
     }
 
-    @Test
-    void leadingBytesInAPackWithACorruptFooterAreLostAndNotTruncated() {
-        RepairTest.runScenario((cluster, fixture) -> {
-            RepairReport report = repairWithoutTablesAndFirstPack(fixture, InjectedDamage.Kind.FLIP_LAST_BYTE);
+    @ParameterizedTest
+    @EnumSource(names = {"DELETE", "FLIP_LAST_BYTE"})
+    void leadingBytesThatNoChunkHoldsAreLostAndNotTruncated(InjectedDamage.Kind kind) {
+        RepairTest.runScenario((_, fixture) -> {
+            RepairReport report = repairWithoutTablesAndFirstPack(fixture, kind);
 
             assertThat(fixture.getInfo().startOffset()).isZero();
             assertThat(report.lostRanges())
@@ -342,17 +350,7 @@ class LostMetadataRepairTest {
     }
 
     @Test
-    void reportsLeadingBytesThatItAssumesToBeTruncated() {
-        RepairTest.runScenario(
-                (_, fixture) -> assertThat(repairWithoutTablesAndFirstPack(fixture, InjectedDamage.Kind.DELETE)
-                                .uncertainSegments())
-                        .singleElement()
-                        .returns(3L, RepairReport.UncertainSegment::startOffset)
-                        .returns(3L, RepairReport.UncertainSegment::assumedTruncatedBytes));
-    }
-
-    @Test
-    void lostSuspectIntervalsClearAnAgeLimit() {
+    void lostSuspectIntervalsSuspendAnAgeLimit() {
         RepairTest.runScenario((cluster, fixture) -> {
             fixture.collectGarbage();
             String key = cluster.recoverVersion().journal().tables().stream()
@@ -367,8 +365,8 @@ class LostMetadataRepairTest {
             fixture.collectGarbage();
             fixture.damageObject(key, InjectedDamage.Kind.DELETE);
 
-            assertThat(fixture.repairOnce().uncertainSegments())
-                    .extracting(RepairReport.UncertainSegment::clearedRetention)
+            assertThat(fixture.repairOnce().suspendedSegments())
+                    .extracting(FsckReport.SuspendedSegment::retention)
                     .containsExactly(ageLimit);
         });
     }
@@ -381,7 +379,8 @@ class LostMetadataRepairTest {
         fixture.owner.process().kill();
         fixture.damageObject(fixture.getFirstChunkKey(), kind);
         fixture.cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
-        return fixture.repairOnce();
+        fixture.repairOnce();
+        return fixture.commitDecision(new Decision.Adopt(_ -> true));
     }
 
     private static void sealInLastCheckpoint(RepairTest.Fixture fixture) {

@@ -24,12 +24,12 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
-import io.epochstore.core.recovery.EpochRecord;
+import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.recovery.Takeover;
+import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -38,6 +38,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,7 +88,7 @@ class LostTailTest {
     /** Returns the stored keys, in all buckets, of the {@code count} slots before {@code end}. */
     private static List<String> findKeysBefore(RepairCluster cluster, SystemChunkKey end, int count) {
         return cluster.getObjects().keySet().stream()
-                .filter(text -> ChunkKey.parse(text).orElseThrow() instanceof SystemChunkKey key
+                .filter(text -> ChunkKey.parse(text).orElse(null) instanceof SystemChunkKey key
                         && key.kind() == end.kind()
                         && key.epoch() == end.epoch()
                         && key.offset() >= end.offset() - count
@@ -119,17 +120,10 @@ class LostTailTest {
                 .contains(expectedKey.format());
     }
 
-    private static void assertSegmentIsSealed(RepairCluster cluster, TakeoverHint hint, long segmentId) {
+    private static void assertSegmentIsSuspended(RepairCluster cluster, TakeoverHint hint, long segmentId) {
         assertThat(cluster.await(cluster.startNode(hint).container().getSegmentInfo(segmentId))
-                        .sealed())
+                        .suspended())
                 .isTrue();
-    }
-
-    private static List<RepairReport> runRepair(
-            RepairCluster cluster, List<ChunkKey> reportedKeys, boolean releaseQuarantine) {
-        return cluster.await(
-                cluster.startRepair(cluster.createOptions(reportedKeys, /* dryRun= */ false, releaseQuarantine))
-                        .reports());
     }
 
     @Test
@@ -145,11 +139,9 @@ class LostTailTest {
             assertThat(cluster.runRepair()).isNotEmpty();
             assertTakeoverReports(cluster, owner.evidence(), firstLost);
 
-            assertThat(runRepair(cluster, List.of(firstLost), /* releaseQuarantine= */ false))
-                    .hasSize(1);
-            assertThat(runRepair(cluster, List.of(firstLost), /* releaseQuarantine= */ false))
-                    .isEmpty();
-            assertSegmentIsSealed(cluster, owner.evidence(), owner.segmentId());
+            assertThat(cluster.runRepair(List.of(firstLost))).hasSize(1);
+            assertThat(cluster.runRepair(List.of(firstLost))).isEmpty();
+            assertSegmentIsSuspended(cluster, owner.evidence(), owner.segmentId());
             assertThat(cluster.runFsck().problems()).isEmpty();
         });
     }
@@ -159,9 +151,9 @@ class LostTailTest {
         runScenario(0, cluster -> {
             CrashedOwner owner = appendAndCrash(cluster, 5, /* checkpointsEachAppend= */ false);
 
-            runRepair(cluster, List.of(loseSlots(cluster, owner.logEnd(), 3, 0)), /* releaseQuarantine= */ false);
+            cluster.runRepair(List.of(loseSlots(cluster, owner.logEnd(), 3, 0)));
 
-            assertSegmentIsSealed(cluster, owner.evidence(), owner.segmentId());
+            assertSegmentIsSuspended(cluster, owner.evidence(), owner.segmentId());
         });
     }
 
@@ -192,7 +184,12 @@ class LostTailTest {
             findKeysBefore(cluster, logEnd.withOffset(logEnd.offset() - 1), 1)
                     .forEach(key -> requireNonNull(cluster.getObjects().get(key))[0] ^= 1);
 
-            assertThat(cluster.runRepair()).isNotEmpty();
+            assertThat(cluster.runRepair())
+                    .flatExtracting(RepairReport::suspendedSegments)
+                    .extracting(FsckReport.SuspendedSegment::unproved)
+                    .containsExactly(Suspension.METADATA);
+            cluster.commitDecision(
+                    new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false));
 
             assertSegmentIsOpen(cluster, evidence, segmentId, 1);
         });
@@ -216,8 +213,7 @@ class LostTailTest {
             CrashedOwner owner = appendAndCrash(cluster, 2, /* checkpointsEachAppend= */ true);
             var nextRecord = new EpochKey(owner.logEnd().containerId(), 2);
 
-            assertThat(runRepair(cluster, List.of(nextRecord), /* releaseQuarantine= */ false))
-                    .isNotEmpty();
+            assertThat(cluster.runRepair(List.of(nextRecord))).isNotEmpty();
 
             assertThat(cluster.runFsck().problems()).isEmpty();
         });
@@ -231,13 +227,13 @@ class LostTailTest {
                     CrashedOwner owner = appendAndCrash(cluster, 2, checkpointsEachAppend);
                     var nextRecord = new EpochKey(owner.logEnd().containerId(), 2);
 
-                    assertThat(runRepair(cluster, List.of(nextRecord), /* releaseQuarantine= */ false))
-                            .isNotEmpty();
+                    assertThat(cluster.runRepair(List.of(nextRecord))).isNotEmpty();
 
                     assertThat(cluster.runFsck().problems()).isEmpty();
                 }));
     }
 
+    /** Corrupts the records of the checkpoints, and if {@code includesRepetitions} also those that repeat them. */
     private static void corruptCheckpointRecords(
             RepairCluster cluster, CrashedOwner owner, boolean includesRepetitions) {
         var store = new ContainerStore(
@@ -251,19 +247,18 @@ class LostTailTest {
                                         store, (JournalKey) ChunkKey.parse(key).orElseThrow())
                                 instanceof Slot.Written<JournalRecord> written
                         && written.content() instanceof JournalRecord.Delta delta
-                        && delta.edits().stream().anyMatch(edit -> showsLogEnd(edit, includesRepetitions)))
+                        && Stream.concat(
+                                        delta.edits().stream(),
+                                        delta.findPreviousEdits().filter(_ -> includesRepetitions).stream()
+                                                .flatMap(List::stream))
+                                .anyMatch(JournalEdit.AdvanceLog.class::isInstance))
                 .toList();
         keys.forEach(key -> requireNonNull(cluster.getObjects().get(key))[0] ^= 1);
     }
 
-    private static boolean showsLogEnd(JournalEdit edit, boolean includesRepetitions) {
-        return (edit instanceof JournalEdit.AdvanceLog advance && (includesRepetitions || !advance.isRepetition()))
-                || (edit instanceof JournalEdit.RemoveGarbage removal && removal.firstKey() instanceof LogKey);
-    }
-
     private static void assertSegmentIsOpen(RepairCluster cluster, TakeoverHint hint, long segmentId, long length) {
         assertThat(cluster.await(cluster.startNode(hint).container().getSegmentInfo(segmentId)))
-                .matches(info -> !info.sealed() && info.length() == length, "open with length " + length);
+                .matches(info -> !info.suspended() && info.length() == length, "open with length " + length);
     }
 
     @ParameterizedTest
@@ -314,8 +309,11 @@ class LostTailTest {
             assertThat(cluster.runFsck().problems()).isEmpty();
             assertThat(cluster.getObjects().keySet()).containsAll(survivors);
 
-            runRepair(cluster, List.of(), /* releaseQuarantine= */ true);
-            cluster.await(cluster.startServingNode().container().collectNow());
+            cluster.commitDecision(new Decision.Resolve(_ -> true, Decision.Action.SEAL, /* keepsRetention= */ false));
+            cluster.commitDecision(new Decision.Release(/* discardsLostAndFound= */ true));
+            Container released = cluster.startServingNode().container();
+            cluster.await(released.auditNow(Format.FIRST_EPOCH));
+            cluster.await(released.collectNow());
             assertThat(cluster.getObjects().keySet()).doesNotContainAnyElementsOf(survivors);
         });
     }
@@ -384,12 +382,11 @@ class LostTailTest {
             cluster.sleepMillis(1000);
             assertThat(contender.container().getStatus().epoch()).isZero();
 
-            var repair = cluster.startRepair(
-                    cluster.createOptions(List.of(lostSlot), /* dryRun= */ false, /* releaseQuarantine= */ false));
+            var repair = cluster.startRepair(cluster.createOptions(List.of(lostSlot), /* dryRun= */ false));
 
             assertThat(cluster.await(repair.reports())).anyMatch(RepairReport::segmentsMayBeMissing);
             contender.process().kill();
-            assertSegmentIsSealed(cluster, TakeoverHint.NONE, owner.segmentId());
+            assertSegmentIsSuspended(cluster, TakeoverHint.NONE, owner.segmentId());
         });
     }
 
@@ -426,7 +423,7 @@ class LostTailTest {
             assertThat(cluster.runRepair()).singleElement().matches(RepairReport::segmentsMayBeMissing);
             assertThat(cluster.await(
                             cluster.startNode(owner.evidence()).container().getSegmentInfo(owner.segmentId())))
-                    .returns(true, SegmentInfo::sealed)
+                    .returns(true, SegmentInfo::suspended)
                     .satisfies(info -> assertThat(info.length())
                             .isBetween(
                                     owner.length() - (inJournal ? 0L : Format.LOG_WINDOW + 1), (long) owner.length()));
@@ -480,7 +477,7 @@ class LostTailTest {
             loseSlots(cluster, owner.journalEnd(), (int) (owner.journalEnd().offset() - firstLost.offset()), 0);
             cluster.getObjects().keySet().removeIf(key -> !hasMarker && key.contains("/progress/"));
 
-            runRepair(cluster, hasMarker ? List.of() : List.of(firstLost), /* releaseQuarantine= */ false);
+            cluster.runRepair(hasMarker ? List.of() : List.of(firstLost));
 
             fixture.owner = cluster.startNode(owner.evidence());
             cluster.waitForState(fixture.owner, ContainerStatus.State.SERVING);
@@ -504,7 +501,7 @@ class LostTailTest {
 
                     // If no object shows the loss, a node reports the key.
                     if (reportsKey || cluster.runRepair().isEmpty()) {
-                        runRepair(cluster, List.of(firstLost), /* releaseQuarantine= */ false);
+                        cluster.runRepair(List.of(firstLost));
                     }
 
                     RepairCluster.Node node = cluster.startNode(owner.evidence());
@@ -521,17 +518,17 @@ class LostTailTest {
             fixture.collectGarbage();
             TakeoverHint evidence = loseRecordsOfCheckpoints(fixture, 1).evidence();
 
-            assertThat(cluster.runRepair()).singleElement().returns(List.of(), RepairReport::uncertainSegments);
+            assertThat(cluster.runRepair()).singleElement().returns(List.of(), RepairReport::lostRanges);
 
             fixture.owner = cluster.startNode(evidence);
             cluster.waitForState(fixture.owner, ContainerStatus.State.SERVING);
-            fixture.appendText("ccc");
-            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbbccc");
+            assertThat(fixture.getInfo().name()).isEqualTo("truck");
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
         });
     }
 
     @Test
-    void repairWithoutAReportedKeySealsIfTheTableChunkOfALostJournalTailIsLostToo() {
+    void repairWithoutAReportedKeySuspendsIfTheTableChunkOfALostJournalTailIsLostToo() {
         RepairTest.runScenario((cluster, fixture) -> {
             fixture.collectGarbage();
             String reservedKey =
@@ -541,7 +538,7 @@ class LostTailTest {
 
             assertThat(fixture.repairOnce().segmentsMayBeMissing()).isTrue();
 
-            assertThat(fixture.getInfo().sealed()).isTrue();
+            assertThat(fixture.getInfo().suspended()).isTrue();
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
         });
     }
@@ -554,9 +551,9 @@ class LostTailTest {
 
             RepairReport report = fixture.repairOnce();
 
-            KnownBug.expectFailure(
-                    "bug-repair-leaves-lost-tail-closed",
-                    () -> assertThat(report.uncertainSegments()).isEmpty());
+            assertThat(report.lostAndFound()).isEmpty();
+            assertThat(fixture.getInfo()).returns("truck", SegmentInfo::name).returns(false, SegmentInfo::sealed);
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa".repeat(4) + "bbb");
         });
     }
 
@@ -584,6 +581,7 @@ class LostTailTest {
             cluster.getObjects().keySet().removeIf(key -> key.contains("/progress/") || key.contains("/table/"));
 
             fixture.repairOnce();
+            fixture.adoptAll();
 
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
         });
@@ -613,8 +611,11 @@ class LostTailTest {
 
             cluster.runRepair();
 
-            assertThat(EpochRecord.read(cluster.openStore(), 2).orElseThrow().previousJournalEnd())
-                    .isGreaterThanOrEqualTo(owner.journalEnd().offset() - JournalProgress.INTERVAL);
+            assertThat(findKeysBefore(
+                            cluster,
+                            owner.journalEnd().withOffset(owner.journalEnd().offset() + 2),
+                            JournalProgress.INTERVAL + 3))
+                    .hasSize(JournalState.SEAL_COUNT);
         });
     }
 
@@ -650,7 +651,7 @@ class LostTailTest {
 
             assertThat(cluster.runRepair()).anyMatch(RepairReport::segmentsMayBeMissing);
 
-            assertSegmentIsSealed(cluster, owner.evidence(), owner.segmentId());
+            assertSegmentIsSuspended(cluster, owner.evidence(), owner.segmentId());
         });
     }
 
@@ -688,6 +689,6 @@ class LostTailTest {
         return cluster.await(cluster.startNode(hint)
                 .container()
                 .getSegmentInfo(owner.segmentId())
-                .handle((info, failure) -> failure == null && !info.sealed() && info.length() < owner.length()));
+                .handle((info, failure) -> failure == null && !info.suspended() && info.length() < owner.length()));
     }
 }

@@ -7,11 +7,8 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.Sets;
 import com.google.common.collect.TreeRangeSet;
 import io.epochstore.core.api.Container;
-import io.epochstore.core.api.ContainerStatus;
-import io.epochstore.core.api.ListedEpoch;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
-import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.chunk.ChunkReader;
@@ -19,91 +16,93 @@ import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.HistoryRecords;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableKey;
-import io.epochstore.core.tools.fsck.Problem;
-import io.epochstore.knownbug.KnownBug;
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.Lineage;
+import io.epochstore.core.format.metadata.MetadataView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Restores a seeded mixture of two backups of one history, as if two buckets differed in age, and repairs it twice.
+ * Imports a seeded mixture of two backups of one history, as if two buckets differed in age, and repairs it twice.
  * {@code -Depochstore.repair.seeds=N} runs N mixtures, from {@code -Depochstore.repair.firstSeed}.
  */
 class MixedBackupSimulationTest {
+    /** An earlier repair dropped stored bytes for the last two. */
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("epochstore.repair.firstSeed", 0);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("epochstore.repair.seeds", 100));
+        return LongStream.concat(
+                LongStream.range(firstSeed, firstSeed + Long.getLong("epochstore.repair.seeds", 100)),
+                LongStream.of(391, 980));
     }
 
     @ParameterizedTest
     @MethodSource("listSeeds")
-    void repairKeepsEveryStoredByteOfTheOlderBackupAndLaterAddsNone(long seed) {
+    void repairKeepsEveryStoredByteAndLaterAddsNone(long seed) {
         RepairCluster.runScenario(
                 seed, new RepairCluster.Layout(1, 0), cluster -> new Scenario(cluster, seed).checkRestore());
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {391, 980})
-    void repairKeepsEveryStoredByteOfTheOlderBackup(long seed) {
-        RepairCluster.runScenario(seed, new RepairCluster.Layout(1, 0), cluster -> {
-            var scenario = new Scenario(cluster, seed);
-            scenario.restoreAndRepair();
-            Map<Long, RangeSet<Long>> readable = scenario.checkContents();
-
-            KnownBug.expectFailure(
-                    "bug-repair-drops-restored-bytes", () -> scenario.assertStoredBytesReadable(readable));
-        });
-    }
-
     private static final class Scenario {
         private final RepairCluster cluster;
-        private final long seed;
         private final SplittableRandom random;
+
+        /** By stored id. */
         private final Map<Long, String> contents = new TreeMap<>();
-        private Map<Long, String> olderContents = Map.of();
-        private List<ChunkExtent> storedExtents = List.of();
+
         private RepairCluster.Node owner;
+        private Lineage lineage = Lineage.ROOT;
         private int operationCount;
-        private String description = "";
+        private String description;
 
         Scenario(RepairCluster cluster, long seed) {
             this.cluster = cluster;
-            this.seed = seed;
+            description = "seed " + seed;
             random = new SplittableRandom(seed);
             owner = cluster.startServingNode();
         }
 
         void checkRestore() {
-            restoreAndRepair();
+            Set<Long> olderIds = restoreMixture();
+            List<ChunkExtent> storedExtents = listStoredExtents();
+            cluster.beginImport();
+            repairAndAdopt();
 
             Map<Long, RangeSet<Long>> readable = checkContents();
-            assertStoredBytesReadable(readable);
+            storedExtents.forEach(extent -> assertReadable(
+                    readable, extent.segmentId(), Range.closedOpen(extent.startOffset(), extent.getEndOffset())));
             assertThat(listSegments())
-                    .as("empty segments of the discarded history in %s", description)
+                    .as("segments that keep an id of the original in %s", description)
+                    .noneMatch(info -> contents.containsKey(info.segmentId()));
+            assertThat(listSegments())
+                    .as("empty segments without a name in %s", description)
                     .noneMatch(info -> info.length() == 0
-                            && !olderContents.containsKey(info.segmentId())
+                            && !olderIds.contains(toStoredId(info))
                             && info.name().startsWith("lost+found/"));
 
-            discardUnrestoredContents();
-            loseTablesAndRepair();
+            continueRestoredHistory();
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+            repairAndAdopt();
 
             Map<Long, RangeSet<Long>> laterReadable = checkContents();
             readable.forEach(
                     (id, ranges) -> ranges.asRanges().forEach(range -> assertReadable(laterReadable, id, range)));
         }
 
-        void restoreAndRepair() {
+        /** Returns the ids in the older backup. */
+        private Set<Long> restoreMixture() {
             appendToSegments(3);
             cluster.await(owner.container().checkpointNow());
             if (random.nextBoolean()) {
@@ -111,25 +110,11 @@ class MixedBackupSimulationTest {
             }
             cluster.sleepMillis(1000);
             Map<String, byte[]> older = new TreeMap<>(cluster.getObjects());
-            olderContents = Map.copyOf(contents);
-            int lastEpoch = random.nextInt(1, 5);
-            cluster.hasOneHistory = lastEpoch > 2;
-            continueHistory(lastEpoch);
+            Set<Long> olderIds = Set.copyOf(contents.keySet());
+            continueHistory(random.nextInt(1, 5));
             mixBackups(older, new TreeMap<>(cluster.getObjects()));
-            storedExtents = listStoredExtents();
-            description = "seed " + seed + ", objects " + cluster.getObjects().keySet();
-
-            acceptAndRepair(lastEpoch);
-        }
-
-        void assertStoredBytesReadable(Map<Long, RangeSet<Long>> readable) {
-            for (ChunkExtent extent : storedExtents) {
-                long endOffset = Math.min(
-                        olderContents.getOrDefault(extent.segmentId(), "").length(), extent.getEndOffset());
-                if (extent.startOffset() < endOffset) {
-                    assertReadable(readable, extent.segmentId(), Range.closedOpen(extent.startOffset(), endOffset));
-                }
-            }
+            description += ", objects " + cluster.getObjects().keySet();
+            return olderIds;
         }
 
         private void continueHistory(int lastEpoch) {
@@ -138,7 +123,7 @@ class MixedBackupSimulationTest {
                     appendToSegments(1);
                     cluster.await(owner.container().collectNow());
                 }
-                replaceOwner(TakeoverHint.NONE);
+                replaceOwner();
             }
             appendToSegments(1);
             cluster.await(owner.container().compactNow());
@@ -146,36 +131,31 @@ class MixedBackupSimulationTest {
             stopOwner();
         }
 
-        /** The first takeover precedes the repair in half of the runs, and may find damage. */
-        private void acceptAndRepair(int lastEpoch) {
-            TakeoverHint hint =
-                    TakeoverHint.NONE.withListedEpoch(new ListedEpoch(lastEpoch + 1L, /* restoreAccepted= */ true));
-            if (random.nextBoolean()) {
-                owner = cluster.startNode(hint);
-                cluster.sleepMillis(15_000);
-                if (owner.container().getStatus().hint().isEvidence()) {
-                    hint = TakeoverHint.NONE;
-                }
-                stopOwner();
-            }
+        private void repairAndAdopt() {
+            var conservation = new ByteConservation(cluster);
             description += ", reports " + cluster.runRepair();
-            replaceOwner(hint);
+            conservation.checkStore(_ -> false);
+            description += cluster.commitDecision(new Decision.Adopt(_ -> true));
+            conservation.checkStore(_ -> false);
+            replaceOwner();
             assertThat(cluster.runFsck().problems())
                     .as("problems in %s", description)
-                    .allMatch(problem -> problem.type() == Problem.Type.LEAKED);
+                    .isEmpty();
         }
 
-        private void discardUnrestoredContents() {
+        /** Appends other bytes at the offsets that the copy lacks. */
+        private void continueRestoredHistory() {
+            cluster.commitDecision(
+                    new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false));
+            replaceOwner();
             Map<Long, String> acknowledged = Map.copyOf(contents);
             contents.clear();
-            listSegments()
-                    .forEach(info -> contents.put(
-                            info.segmentId(),
-                            acknowledged.getOrDefault(info.segmentId(), "").substring(0, (int) info.length())));
-        }
-
-        private void loseTablesAndRepair() {
-            appendToSegment(createSegment());
+            for (SegmentInfo info : listSegments()) {
+                contents.put(
+                        toStoredId(info),
+                        acknowledged.getOrDefault(toStoredId(info), "").substring(0, (int) info.length()));
+            }
+            appendToSegments(1);
             cluster.await(owner.container().collectNow());
             cluster.await(owner.container().auditNow(Format.FIRST_EPOCH));
             cluster.await(owner.container().collectNow());
@@ -183,19 +163,20 @@ class MixedBackupSimulationTest {
                     .as("problems after the audit in %s", description)
                     .isEmpty();
             stopOwner();
-            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
-            description += ", later reports " + cluster.runRepair();
-            replaceOwner(TakeoverHint.NONE);
         }
 
-        private void assertReadable(Map<Long, RangeSet<Long>> readable, long segmentId, Range<Long> range) {
-            assertThat(readable.getOrDefault(segmentId, TreeRangeSet.create()).encloses(range))
-                    .as("whether %s of segment %s is readable in %s", range, segmentId, description)
+        private void assertReadable(Map<Long, RangeSet<Long>> readable, long storedId, Range<Long> range) {
+            assertThat(readable.getOrDefault(storedId, TreeRangeSet.create()).encloses(range))
+                    .as("whether %s of segment %s is readable in %s", range, storedId, description)
                     .isTrue();
         }
 
         private List<SegmentInfo> listSegments() {
             return cluster.await(owner.container().listSegments("", "", 100));
+        }
+
+        private long toStoredId(SegmentInfo info) {
+            return lineage.toStoredId(info.segmentId());
         }
 
         /** Each chunk has its own bucket. An epoch's record shares one with its first journal slot, and its other slots share one. */
@@ -223,23 +204,29 @@ class MixedBackupSimulationTest {
                     .toList();
         }
 
-        /** Asserts that each stored segment has only bytes of {@code contents}, and returns their readable ranges. */
+        /** Asserts that each stored segment has only bytes of {@code contents}, and returns their readable ranges by stored id. */
         private Map<Long, RangeSet<Long>> checkContents() {
             Map<Long, RangeSet<Long>> readable = new TreeMap<>();
+            MetadataView rows = cluster.recoverVersion().metadata();
             for (SegmentInfo info : listSegments()) {
-                RangeSet<Long> ranges = findReadableRanges(info);
-                readable.put(info.segmentId(), ranges);
+                long storedId = toStoredId(info);
+                RangeSet<Long> ranges =
+                        TreeRangeSet.create(List.of(Range.closedOpen(info.startOffset(), info.length())));
+                rows.scanExtents(storedId, 0)
+                        .filter(ExtentRow::isLost)
+                        .forEach(row -> ranges.remove(Range.closedOpen(row.startOffset(), row.getEndOffset())));
+                readable.put(storedId, ranges);
                 assertThat(contents)
-                        .as("origin of segment %s in %s", info.segmentId(), description)
-                        .containsKey(info.segmentId());
-                String expected = contents.getOrDefault(info.segmentId(), "");
+                        .as("origin of segment %s in %s", storedId, description)
+                        .containsKey(storedId);
+                String expected = contents.getOrDefault(storedId, "");
                 assertThat(info.length())
-                        .as("length of %s in %s", info.segmentId(), description)
+                        .as("length of %s in %s", storedId, description)
                         .isLessThanOrEqualTo(expected.length());
                 for (Range<Long> range : ranges.asRanges()) {
                     assertThat(cluster.readText(
                                     owner.container(), info.segmentId(), range.lowerEndpoint(), range.upperEndpoint()))
-                            .as("bytes of %s in %s", info.segmentId(), description)
+                            .as("bytes of %s in %s", storedId, description)
                             .isEqualTo(expected.substring(
                                     range.lowerEndpoint().intValue(),
                                     range.upperEndpoint().intValue()));
@@ -248,38 +235,24 @@ class MixedBackupSimulationTest {
             return readable;
         }
 
-        private RangeSet<Long> findReadableRanges(SegmentInfo info) {
-            RangeSet<Long> ranges = TreeRangeSet.create(List.of(Range.closedOpen(info.startOffset(), info.length())));
-            cluster.recoverVersion()
-                    .metadata()
-                    .scanExtents(info.segmentId(), 0)
-                    .filter(row -> row.isLost())
-                    .forEach(row -> ranges.remove(Range.closedOpen(row.startOffset(), row.getEndOffset())));
-            return ranges;
-        }
-
         private void appendToSegments(int newSegmentCount) {
             for (int index = 0; index < newSegmentCount; index++) {
-                createSegment();
+                contents.put(
+                        toStoredId(cluster.await(owner.container()
+                                .createSegment("segment-" + operationCount++, RetentionPolicy.KEEP_ALL, 0))),
+                        "");
             }
             List.copyOf(contents.keySet()).forEach(this::appendToSegment);
         }
 
-        private long createSegment() {
-            long segmentId = cluster.await(
-                            owner.container().createSegment("segment-" + operationCount++, RetentionPolicy.KEEP_ALL, 0))
-                    .segmentId();
-            contents.put(segmentId, "");
-            return segmentId;
-        }
-
-        private void appendToSegment(long segmentId) {
+        private void appendToSegment(long storedId) {
             Container container = owner.container();
             String text = "<" + operationCount++ + ">";
-            var writer = new ModelSegment.Writer(new WriterKey(segmentId, new UUID(0, operationCount)));
+            var writer =
+                    new ModelSegment.Writer(new WriterKey(lineage.toPublicId(storedId), new UUID(0, operationCount)));
             long generation = cluster.openWriter(container, writer.key).generation();
             cluster.await(RepairCluster.startAppend(container, writer.newAppend(generation, 1, text)));
-            contents.merge(segmentId, text, String::concat);
+            contents.merge(storedId, text, String::concat);
         }
 
         private void stopOwner() {
@@ -287,10 +260,12 @@ class MixedBackupSimulationTest {
             cluster.sleepMillis(1000);
         }
 
-        private void replaceOwner(TakeoverHint hint) {
+        private void replaceOwner() {
             stopOwner();
-            owner = cluster.startNode(hint);
-            cluster.waitForState(owner, ContainerStatus.State.SERVING);
+            if (cluster.getObjects().keySet().stream().anyMatch(key -> key.startsWith(HistoryRecords.KEY_PREFIX))) {
+                lineage = Lineage.load(cluster.recoverVersion().metadata());
+            }
+            owner = cluster.startServingNode();
         }
     }
 }

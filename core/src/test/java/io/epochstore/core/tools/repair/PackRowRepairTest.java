@@ -36,6 +36,9 @@ class PackRowRepairTest {
             InjectedDamage.inject(cluster, tableWithAllPages, InjectedDamage.Kind.DELETE);
 
             assertThat(cluster.runRepair()).singleElement().returns(List.of(), RepairReport::lostRanges);
+            assertThat(cluster.commitDecision(new Decision.Adopt(_ -> true)))
+                    .singleElement()
+                    .returns(List.of(), RepairReport::lostRanges);
 
             Container repaired = cluster.startServingNode().container();
             cluster.await(repaired.compactNow());

@@ -1,36 +1,61 @@
 package io.epochstore.core.tools.repair;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.tools.fsck.FsckReport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Compares a repaired container with the model: no wrong byte, no unreported loss, and no loss beyond the damaged objects. */
-record RepairChecker(
-        RepairCluster cluster,
-        Container container,
-        List<ModelSegment> model,
-        List<InjectedDamage> damage,
-        List<RepairReport> reports) {
-    /** Checks the container before and after all background jobs, and then that it accepts writes. */
+/**
+ * Compares a repaired container with the model: no wrong byte, no wrong state without a suspension, and no loss beyond the
+ * damaged objects. It then takes the operator's steps, and checks that the segments accept writes again.
+ */
+final class RepairChecker {
+    private final RepairCluster cluster;
+    private final List<ModelSegment> model;
+    private final List<InjectedDamage> damage;
+    private final List<RepairReport> reports;
+    private RepairCluster.Node owner;
+
+    RepairChecker(
+            RepairCluster cluster,
+            RepairCluster.Node owner,
+            List<ModelSegment> model,
+            List<InjectedDamage> damage,
+            List<RepairReport> reports) {
+        this.cluster = cluster;
+        this.owner = owner;
+        this.model = model;
+        this.damage = damage;
+        this.reports = new ArrayList<>(reports);
+    }
+
+    /** Returns whether the clients of {@code model} have truncated or deleted all of {@code piece}. */
+    static boolean isDiscarded(List<ModelSegment> model, ByteConservation.Piece piece) {
+        return model.stream()
+                .anyMatch(segment -> segment.segmentId == piece.storedId()
+                        && (segment.deleted || segment.startOffset >= piece.getEndOffset()));
+    }
+
     void checkContainer() {
         assertThatCode(this::runChecks)
                 .as("damage %s, reports %s", Lists.transform(damage, InjectedDamage::key), reports)
@@ -39,28 +64,55 @@ record RepairChecker(
 
     private void runChecks() {
         checkSegments();
-        cluster.await(container.compactNow());
-        cluster.await(container.auditNow(Format.FIRST_EPOCH));
-        cluster.await(container.collectNow());
+        runBackgroundJobs();
         checkSegments();
+        checkFsck();
+        // What only lost+found has must be as complete as a segment.
+        if (commitDecision(new Decision.Adopt(_ -> true))) {
+            checkSegments();
+            checkFsck();
+        }
+        Map<Long, SegmentInfo> stored = listSegments();
+        model.stream()
+                .filter(segment -> !stored.containsKey(segment.segmentId))
+                .forEach(segment -> assertHeldByDamage(segment, 0, segment.content.length()));
+        long newId = cluster.await(owner.container().createSegment("new", RetentionPolicy.KEEP_ALL, 0))
+                .segmentId();
+        assertThat(newId).as("id of a new segment").isGreaterThan(model.getLast().segmentId);
+        var _ = commitDecision(new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false));
+        model.stream()
+                .filter(segment -> stored.containsKey(segment.segmentId))
+                .forEach(segment -> checkResolvedSegment(segment, requireNonNull(stored.get(segment.segmentId))));
+    }
+
+    private void runBackgroundJobs() {
+        cluster.await(owner.container().compactNow());
+        cluster.await(owner.container().auditNow(Format.FIRST_EPOCH));
+        cluster.await(owner.container().collectNow());
+    }
+
+    private void checkFsck() {
         FsckReport fsck = cluster.runFsck();
         assertThat(fsck.problems()).as("problems after the repair").isEmpty();
         assertThat(fsck.lostRanges())
                 .as("losses that fsck lists")
                 .containsExactlyInAnyOrderElementsOf(streamLostRanges().toList());
-        assertThat(container.getStatus().isDamaged()).isFalse();
+        assertThat(owner.container().getStatus().isDamaged()).isFalse();
+    }
 
-        long newId = cluster.await(container.createSegment("new", RetentionPolicy.KEEP_ALL, 0))
-                .segmentId();
-        assertThat(newId).as("id of a new segment").isGreaterThan(model.getLast().segmentId);
-        Map<Long, SegmentInfo> stored = listSegments();
-        model.stream()
-                .filter(segment -> stored.containsKey(segment.segmentId))
-                .forEach(segment -> checkWriters(segment, requireNonNull(stored.get(segment.segmentId))));
+    /** Returns whether {@code decision} had an effect. */
+    private boolean commitDecision(Decision decision) {
+        List<RepairReport> added = cluster.commitDecision(decision);
+        if (!added.isEmpty()) {
+            reports.addAll(added);
+            owner.process().kill();
+            owner = cluster.startServingNode();
+        }
+        return !added.isEmpty();
     }
 
     private Map<Long, SegmentInfo> listSegments() {
-        return Maps.uniqueIndex(cluster.await(container.listSegments("", "", 1000)), SegmentInfo::segmentId);
+        return Maps.uniqueIndex(cluster.await(owner.container().listSegments("", "", 1000)), SegmentInfo::segmentId);
     }
 
     private void checkSegments() {
@@ -68,56 +120,63 @@ record RepairChecker(
         assertThat(Lists.transform(model, segment -> segment.segmentId)).containsAll(stored.keySet());
         for (ModelSegment segment : model) {
             SegmentInfo info = stored.get(segment.segmentId);
-            segment.resolvePendingAppend(info == null ? 0 : info.length());
             if (info != null) {
-                checkAttributes(segment, info);
+                segment.resolvePendingAppend(info.length());
+                checkState(segment, info);
                 checkBytes(segment, info);
             } else if (!segment.deleted) {
                 assertThat(reports)
                         .as("unreported loss of segment %s", segment.segmentId)
                         .anyMatch(RepairReport::segmentsMayBeMissing);
-                assertThat(isDescribedByDamage(segment))
+                assertThat(isDescribedByDamage(segment) || damage.size() > 1)
                         .as("excess loss of segment %s", segment.segmentId)
                         .isTrue();
-                assertHeldByDamage(segment, 0, segment.content.length());
             }
         }
     }
 
-    private void checkAttributes(ModelSegment segment, SegmentInfo info) {
-        if (findUncertainty(segment).isPresent()) {
-            assertThat(damage).as("excess loss: %s", findUncertainty(segment)).anyMatch(InjectedDamage::metadata);
-        }
+    private void checkState(ModelSegment segment, SegmentInfo info) {
+        Suspension suspension = findReportedSuspension(segment);
+        assertThat(info.suspended())
+                .as("unreported or absent suspension of %s", info)
+                .isEqualTo(suspension != Suspension.NONE);
+        assertThat(cluster.await(owner.container().getSegmentInfo(info.name()))).isEqualTo(info);
+        assertThat(info.startOffset()).as("truncation of %s", info).isLessThanOrEqualTo(segment.startOffset);
+        assertThat(info.sealed() && !segment.sealed)
+                .as("added seal of %s", info)
+                .isFalse();
         if (!info.name().equals(segment.name)) {
-            assertReported(segment, "name", RepairReport.UncertainSegment::nameLost);
             assertThat(info.name()).startsWith("lost+found/");
             assertThat(RepairCluster.getContainerOfName(info.name())).isEqualTo(RepairCluster.CONTAINER_ID);
         }
-        assertThat(cluster.await(container.getSegmentInfo(info.name()))).isEqualTo(info);
-        if (segment.deleted || info.startOffset() != segment.startOffset) {
-            assertReported(segment, "deletion or truncation", RepairReport.UncertainSegment::startUncertain);
+        if (suspension != Suspension.APPENDS) {
+            assertThat(info)
+                    .as("unreported loss of the tail")
+                    .returns((long) segment.content.length(), SegmentInfo::length)
+                    .returns(segment.sealed, SegmentInfo::sealed);
         }
-        if (info.length() != segment.content.length()) {
-            assertReported(segment, "tail", RepairReport.UncertainSegment::tailUncertain);
-            assertThat(info.sealed()).as("seal of %s", info).isTrue();
+        if (suspension == Suspension.NONE) {
+            assertThat(segment.deleted)
+                    .as("unreported loss of the deletion of %s", info)
+                    .isFalse();
+            assertThat(info)
+                    .as("unreported loss of a change")
+                    .returns(segment.name, SegmentInfo::name)
+                    .returns((long) segment.startOffset, SegmentInfo::startOffset)
+                    .returns(segment.retention, SegmentInfo::retention);
+        } else {
+            assertThat(damage.size() > 1 || damage.getFirst().metadata())
+                    .as("excess suspension of %s", info)
+                    .isTrue();
+            assertThatThrownBy(() -> cluster.await(owner.container().truncateSegment(segment.segmentId, info.length())))
+                    .isInstanceOfSatisfying(
+                            ContainerException.class,
+                            refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.SEGMENT_SUSPENDED));
         }
-        if (!info.retention().equals(segment.retention)) {
-            assertThat(info.retention()).as("outdated retention of %s", info).isEqualTo(RetentionPolicy.KEEP_ALL);
-            assertThat(findUncertainty(segment).map(RepairReport.UncertainSegment::clearedRetention))
-                    .as("unreported loss of retention")
-                    .isPresent();
-        }
-        assertThat(info.sealed())
-                .as("unreported loss or addition of the seal of %s", info)
-                .isEqualTo(segment.sealed
-                        || findUncertainty(segment)
-                                .filter(RepairReport.UncertainSegment::sealedByRepair)
-                                .isPresent());
     }
 
     private void checkBytes(ModelSegment segment, SegmentInfo info) {
         assertThat(info.length()).as("length of %s", info).isLessThanOrEqualTo(segment.content.length());
-        assertHeldByDamage(segment, 0, info.startOffset());
         assertHeldByDamage(segment, info.length(), segment.content.length());
         RangeSet<Long> readable = TreeRangeSet.create(List.of(Range.closedOpen(info.startOffset(), info.length())));
         streamLostRanges()
@@ -125,13 +184,13 @@ record RepairChecker(
                 .forEach(range -> {
                     assertHeldByDamage(segment, range.startOffset(), range.endOffset());
                     assertThatThrownBy(() -> cluster.readText(
-                                    container, segment.segmentId, range.startOffset(), range.endOffset()))
+                                    owner.container(), segment.segmentId, range.startOffset(), range.endOffset()))
                             .hasMessageContaining(range.key());
                     readable.remove(Range.closedOpen(range.startOffset(), range.endOffset()));
                 });
         for (Range<Long> range : readable.asRanges()) {
             assertThatCode(() -> assertThat(cluster.readText(
-                                    container, segment.segmentId, range.lowerEndpoint(), range.upperEndpoint()))
+                                    owner.container(), segment.segmentId, range.lowerEndpoint(), range.upperEndpoint()))
                             .isEqualTo(segment.content.substring(
                                     range.lowerEndpoint().intValue(),
                                     range.upperEndpoint().intValue())))
@@ -140,19 +199,27 @@ record RepairChecker(
         }
     }
 
-    private void checkWriters(ModelSegment segment, SegmentInfo info) {
-        if (info.sealed()
-                && findUncertainty(segment)
-                        .filter(found -> found.writersUncertain() || found.tailUncertain())
-                        .isPresent()) {
+    /** Checks that no offset of {@code segment} is assigned twice under its id, and no append applies twice. */
+    private void checkResolvedSegment(ModelSegment segment, SegmentInfo before) {
+        SegmentInfo info = cluster.await(owner.container().getSegmentInfo(before.name()));
+        assertThat(info.suspended()).isFalse();
+        // A fenced owner may have completed the upload of lost bytes meanwhile.
+        assertThat(info.length())
+                .as("length after each request to a fenced owner")
+                .isBetween(before.length(), (long) segment.content.length());
+        if (findReportedSuspension(segment) == Suspension.APPENDS) {
+            assertThat(info.sealed() || info.segmentId() != segment.segmentId)
+                    .as("reuse of the offsets of %s", info)
+                    .isTrue();
             return;
         }
+        assertThat(info.segmentId()).isEqualTo(segment.segmentId);
         for (ModelSegment.Writer writer : segment.writers) {
             for (long generation : writer.generations.subList(0, writer.generations.size() - 1)) {
                 assertThatThrownBy(() -> appendText(writer, generation), "append of a fenced generation")
                         .isInstanceOf(ContainerException.class);
             }
-            OpenedWriter opened = cluster.openWriter(container, writer.key);
+            OpenedWriter opened = cluster.openWriter(owner.container(), writer.key);
             assertThat(opened.lastSequence())
                     .as("last sequence of %s", writer.key)
                     .isEqualTo(writer.lastSequence);
@@ -165,19 +232,8 @@ record RepairChecker(
     }
 
     private long appendText(ModelSegment.Writer writer, long generation) {
-        return cluster.await(
-                RepairCluster.startAppend(container, writer.newAppend(generation, writer.lastSequence + 1, "!")));
-    }
-
-    private void assertReported(
-            ModelSegment segment, String attribute, Predicate<RepairReport.UncertainSegment> isReported) {
-        assertThat(findUncertainty(segment).filter(isReported))
-                .as("unreported loss of the %s of segment %s", attribute, segment.segmentId)
-                .isPresent();
-        // Several losses together can hide a deletion that only the absence of rows proved.
-        assertThat(isDescribedByDamage(segment) || (segment.deleted && damage.size() > 1))
-                .as("excess loss of the %s of segment %s", attribute, segment.segmentId)
-                .isTrue();
+        return cluster.await(RepairCluster.startAppend(
+                owner.container(), writer.newAppend(generation, writer.lastSequence + 1, "!")));
     }
 
     /** Asserts that a damaged object held each retained byte from {@code startOffset} to {@code endOffset}. */
@@ -201,10 +257,11 @@ record RepairChecker(
         return reports.stream().flatMap(report -> report.lostRanges().stream());
     }
 
-    private Optional<RepairReport.UncertainSegment> findUncertainty(ModelSegment segment) {
+    private Suspension findReportedSuspension(ModelSegment segment) {
         return reports.stream()
-                .flatMap(report -> report.uncertainSegments().stream())
+                .flatMap(report -> report.suspendedSegments().stream())
                 .filter(found -> found.segmentId() == segment.segmentId)
-                .findFirst();
+                .map(FsckReport.SuspendedSegment::unproved)
+                .reduce(Suspension.NONE, Comparators::max);
     }
 }

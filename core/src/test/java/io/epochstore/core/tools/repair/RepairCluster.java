@@ -19,6 +19,7 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.format.table.TableSettings;
+import io.epochstore.core.history.NewHistory;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
@@ -38,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -80,7 +82,7 @@ final class RepairCluster {
     UnaryOperator<ObjectStore> repairStoreDecorator = UnaryOperator.identity();
 
     /** See {@link RepairOptions}. */
-    boolean hasOneHistory;
+    boolean assumesOneHistory;
 
     private @Nullable SimulatedWitness witness;
 
@@ -152,13 +154,13 @@ final class RepairCluster {
                 .isEqualTo(state);
     }
 
-    RepairOptions createOptions(List<ChunkKey> reportedKeys, boolean dryRun, boolean releaseQuarantine) {
+    RepairOptions createOptions(List<ChunkKey> reportedKeys, boolean dryRun) {
         return new RepairOptions(
-                FsckOptions.FULL, reportedKeys, dryRun, releaseQuarantine, hasOneHistory, config.table(), PAGE_SIZE);
+                FsckOptions.FULL, reportedKeys, dryRun, assumesOneHistory, Optional.empty(), config.table(), PAGE_SIZE);
     }
 
     RepairProcess startRepair() {
-        return startRepair(createOptions(List.of(), /* dryRun= */ false, /* releaseQuarantine= */ false));
+        return startRepair(createOptions(List.of(), /* dryRun= */ false));
     }
 
     RepairProcess startRepair(RepairOptions options) {
@@ -180,6 +182,21 @@ final class RepairCluster {
 
     List<RepairReport> runRepair() {
         return await(startRepair().reports());
+    }
+
+    List<RepairReport> runRepair(List<ChunkKey> reportedKeys) {
+        return await(
+                startRepair(createOptions(reportedKeys, /* dryRun= */ false)).reports());
+    }
+
+    List<RepairReport> commitDecision(Decision decision) {
+        return await(startRepair(createOptions(List.of(), /* dryRun= */ false).withDecision(decision))
+                .reports());
+    }
+
+    /** Leaves the import of a copy unfinished, as a node does that finds it inconsistent. */
+    NewHistory beginImport() {
+        return NewHistory.beginImport(openStore(), environment, "import", 0, /* importId= */ 1);
     }
 
     FsckReport runFsck() {

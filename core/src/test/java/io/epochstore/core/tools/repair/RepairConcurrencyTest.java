@@ -68,9 +68,9 @@ class RepairConcurrencyTest {
                                     : InjectedDamage.Kind.FLIP_FIRST_BYTE));
         }
 
-        void checkContainer(Container container, List<RepairReport> reports) {
+        void checkContainer(RepairCluster.Node owner, List<RepairReport> reports) {
             history.resumeFencedOwners();
-            new RepairChecker(cluster, container, history.getSegments(), List.of(damage), reports).checkContainer();
+            new RepairChecker(cluster, owner, history.getSegments(), List.of(damage), reports).checkContainer();
         }
     }
 
@@ -83,12 +83,12 @@ class RepairConcurrencyTest {
                 var remainingCreates = new AtomicInteger(createCount);
                 RepairCluster.runScenario(seed, cluster -> {
                     DamagedHistory damaged = DamagedHistory.create(cluster, target);
-                    List<RepairReport> planned = cluster.await(cluster.startRepair(cluster.createOptions(
-                                    List.of(), /* dryRun= */ true, /* releaseQuarantine= */ false))
-                            .reports());
+                    List<RepairReport> planned =
+                            cluster.await(cluster.startRepair(cluster.createOptions(List.of(), /* dryRun= */ true))
+                                    .reports());
                     interrupted.set(runUntilKilled(cluster, remainingCreates));
                     cluster.runRepair();
-                    damaged.checkContainer(cluster.startServingNode().container(), planned);
+                    damaged.checkContainer(cluster.startServingNode(), planned);
                 });
             }
         }
@@ -105,7 +105,7 @@ class RepairConcurrencyTest {
                 List<RepairReport> reports = new ArrayList<>(cluster.runRepair());
                 reports.addAll(cluster.await(first.reports()));
                 assertThat(reports).isNotEmpty();
-                damaged.checkContainer(cluster.startServingNode().container(), reports);
+                damaged.checkContainer(cluster.startServingNode(), reports);
             });
         }
     }
@@ -128,7 +128,7 @@ class RepairConcurrencyTest {
                 }
                 assertThat(repair.reports()).isDone();
                 assertThat(node.container().getStatus().state()).isEqualTo(ContainerStatus.State.SERVING);
-                damaged.checkContainer(node.container(), cluster.await(repair.reports()));
+                damaged.checkContainer(node, cluster.await(repair.reports()));
             });
         }
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.base.Throwables;
-import io.epochstore.core.api.Container;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.EpochKey;
@@ -191,12 +190,12 @@ class RepairSimulationTest {
     @Test
     void checkFailsIfTheRepairOverlooksChunks() {
         assertThat(findFirstFailure("/table/", DefectiveView::hideListedChunks, UnaryOperator.identity()))
-                .contains("excess loss");
+                .contains("neither served, nor discarded, nor in lost+found");
     }
 
     @Test
     void checkFailsIfTheRepairDoesNotFence() {
-        assertThat(findFirstFailure("/table/", DefectiveView::dropLogSeals, UnaryOperator.identity()))
+        assertThat(findFirstFailure("/table/", DefectiveView::dropSealsAndFences, UnaryOperator.identity()))
                 .containsAnyOf("request to a fenced owner", "permanent seal");
     }
 
@@ -270,10 +269,12 @@ class RepairSimulationTest {
 
     private static void checkRepairOfSeveralObjects(
             RepairCluster cluster, RandomHistory history, List<InjectedDamage> damage) {
+        var conservation = new ByteConservation(cluster);
         List<RepairReport> reports = cluster.runRepair();
-        Container container = cluster.startServingNode().container();
+        checkConservation(conservation, history, reports);
+        RepairCluster.Node owner = cluster.startServingNode();
         history.resumeFencedOwners();
-        new RepairChecker(cluster, container, history.getSegments(), damage, reports).checkContainer();
+        new RepairChecker(cluster, owner, history.getSegments(), damage, reports).checkContainer();
     }
 
     private static void checkRepair(
@@ -289,18 +290,17 @@ class RepairSimulationTest {
                 : List.of();
         Map<String, byte[]> damagedStore = new TreeMap<>(cluster.getObjects());
 
+        var conservation = new ByteConservation(cluster);
         List<RepairReport> planned = runRepair(cluster, reportedKeys, /* dryRun= */ true);
         assertThat(cluster.getObjects().keySet()).as("objects after a dry run").isEqualTo(damagedStore.keySet());
         List<RepairReport> reports = runRepair(cluster, reportedKeys, /* dryRun= */ false);
         assertThat(cluster.getObjects()).as("objects after a repair").containsAllEntriesOf(damagedStore);
+        checkConservation(conservation, history, reports);
         assertThat(listLosses(planned)).as("losses in the dry run").isEqualTo(listLosses(reports));
         if (reportedKeys.isEmpty()) {
             assertThat(!reports.isEmpty()).as("whether a repair was needed").isEqualTo(detected);
         }
 
-        if (reports.stream().anyMatch(report -> report.epoch() > 0)) {
-            history.resumeFencedOwners();
-        }
         Set<String> repairedKeys = Set.copyOf(cluster.getObjects().keySet());
         assertThat(runRepair(cluster, reportedKeys, /* dryRun= */ false))
                 .as("reports of a second repair")
@@ -308,22 +308,32 @@ class RepairSimulationTest {
         assertThat(cluster.getObjects().keySet())
                 .as("objects after a second repair")
                 .isEqualTo(repairedKeys);
-        Container container = cluster.startServingNode().container();
+        if (reports.stream().anyMatch(report -> report.epoch() > 0)) {
+            history.resumeFencedOwners();
+        }
+        RepairCluster.Node owner = cluster.startServingNode();
         history.resumeFencedOwners();
-        new RepairChecker(cluster, container, history.getSegments(), List.of(damage), reportFilter.apply(reports))
+        new RepairChecker(cluster, owner, history.getSegments(), List.of(damage), reportFilter.apply(reports))
                 .checkContainer();
+    }
+
+    /** Without a rebuild, the bytes stay in the live log and the garbage. */
+    private static void checkConservation(
+            ByteConservation conservation, RandomHistory history, List<RepairReport> reports) {
+        if (reports.stream().anyMatch(report -> report.epoch() > 0)) {
+            conservation.checkStore(piece -> RepairChecker.isDiscarded(history.getSegments(), piece));
+        }
     }
 
     private static List<RepairReport> runRepair(RepairCluster cluster, List<ChunkKey> reportedKeys, boolean dryRun) {
         return cluster.await(
-                cluster.startRepair(cluster.createOptions(reportedKeys, dryRun, /* releaseQuarantine= */ false))
-                        .reports());
+                cluster.startRepair(cluster.createOptions(reportedKeys, dryRun)).reports());
     }
 
     private static List<Record> listLosses(List<RepairReport> reports) {
         return reports.stream()
                 .flatMap(report ->
-                        Stream.<Record>concat(report.lostRanges().stream(), report.uncertainSegments().stream()))
+                        Stream.<Record>concat(report.lostRanges().stream(), report.suspendedSegments().stream()))
                 .toList();
     }
 }

@@ -9,11 +9,11 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.format.chunk.SegmentChunkSettings;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.metadata.LostAndFoundRow;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
@@ -46,8 +46,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single cases of damage that {@link RepairSimulationTest} does not produce. */
 class RepairTest {
-    private static final int BLOCK_BYTES = SegmentChunkSettings.DEFAULT.blockBytes();
-
     /** A container with the segment "truck". */
     static final class Fixture {
         final RepairCluster cluster;
@@ -71,6 +69,15 @@ class RepairTest {
                     owner.container(), writer.newAppend(generation, writer.lastSequence, text)));
         }
 
+        long appendWithNewWriter(long targetId, String text) {
+            var other = new ModelSegment.Writer(new WriterKey(
+                    targetId, new UUID(1, cluster.environment.random().nextLong())));
+            long otherGeneration =
+                    cluster.openWriter(owner.container(), other.key).generation();
+            return cluster.await(
+                    RepairCluster.startAppend(owner.container(), other.newAppend(otherGeneration, 1, text)));
+        }
+
         String readText(long startOffset, long endOffset) {
             return cluster.readText(owner.container(), segmentId, startOffset, endOffset);
         }
@@ -89,6 +96,16 @@ class RepairTest {
             owner = cluster.startServingNode();
         }
 
+        int getFirstBlockBytes() {
+            return cluster.recoverVersion()
+                    .metadata()
+                    .scanAllExtents()
+                    .findFirst()
+                    .orElseThrow()
+                    .getLocation()
+                    .getBlockBytes();
+        }
+
         String getFirstChunkKey() {
             return cluster.recoverVersion()
                     .metadata()
@@ -101,6 +118,18 @@ class RepairTest {
 
         void damageObject(String key, InjectedDamage.Kind kind) {
             InjectedDamage.inject(cluster, key, kind);
+        }
+
+        /** Makes segments of all bytes in lost+found that have a proved position. */
+        void adoptAll() {
+            commitDecision(new Decision.Adopt(_ -> true));
+        }
+
+        RepairReport commitDecision(Decision decision) {
+            List<RepairReport> reports = cluster.commitDecision(decision);
+            assertThat(reports).hasSize(1);
+            replaceOwner();
+            return reports.getFirst();
         }
 
         RepairReport repairOnce() {
@@ -116,30 +145,27 @@ class RepairTest {
     }
 
     @Test
-    void corruptChunkLosesOneBlockAndIsQuarantinedUntilItsRelease() {
+    void corruptChunkLosesOneBlockAndIsPinnedUntilItsRelease() {
         runScenario((cluster, fixture) -> {
-            fixture.appendText("a".repeat(BLOCK_BYTES) + "b".repeat(40 * BLOCK_BYTES));
+            String text = "a".repeat(1 << 20) + "b".repeat(2 << 20);
+            fixture.appendText(text);
             fixture.collectGarbage();
+            int blockBytes = fixture.getFirstBlockBytes();
             String key = fixture.getFirstChunkKey();
             fixture.damageObject(key, InjectedDamage.Kind.FLIP_FIRST_BYTE);
 
             RepairReport report = fixture.repairOnce();
 
             assertThat(report.lostRanges())
-                    .containsExactly(new FsckReport.LostRange(fixture.segmentId, "truck", 0, BLOCK_BYTES, key));
-            assertThat(fixture.readText(BLOCK_BYTES, Long.MAX_VALUE)).isEqualTo("b".repeat(40 * BLOCK_BYTES));
-            assertThat(fixture.appendText("c")).isEqualTo(41L * BLOCK_BYTES);
+                    .containsExactly(new FsckReport.LostRange(fixture.segmentId, "truck", 0, blockBytes, key));
+            assertThat(fixture.readText(blockBytes, Long.MAX_VALUE)).isEqualTo(text.substring(blockBytes));
+            assertThat(fixture.appendText("c")).isEqualTo(text.length());
             fixture.collectGarbage();
             assertThat(cluster.getObjects()).containsKey(key);
-            assertThat(cluster.runFsck().quarantine())
-                    .extracting(FsckReport.QuarantinedObject::key)
-                    .containsExactly(key);
 
-            RepairOptions release =
-                    cluster.createOptions(List.of(), /* dryRun= */ false, /* releaseQuarantine= */ true);
-            assertThat(cluster.await(cluster.startRepair(release).reports()))
+            assertThat(cluster.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false)))
                     .singleElement()
-                    .returns(List.of(key), RepairReport::releasedObjects)
+                    .returns(true, RepairReport::released)
                     .returns(List.of(), RepairReport::lostRanges);
             fixture.replaceOwner();
             fixture.collectGarbage();
@@ -250,10 +276,10 @@ class RepairTest {
 
             RepairReport report = fixture.repairOnce();
 
-            assertThat(report.uncertainSegments()).isEmpty();
+            assertThat(report.lostRanges()).isEmpty();
+            assertThat(report.suspendedSegments()).hasSize(1);
             fixture.collectGarbage();
-            fixture.appendText("ccc");
-            assertThat(fixture.readText(0, 9)).isEqualTo("aaabbbccc");
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
             assertThat(cluster.runFsck().problems()).isEmpty();
         });
     }
@@ -332,6 +358,7 @@ class RepairTest {
                 readable.set(true);
             }
             fixture.repairOnce();
+            fixture.adoptAll();
 
             assertThat(fixture.readText(0, 3)).isEqualTo("aaa");
         });
@@ -358,12 +385,13 @@ class RepairTest {
             RepairReport report = fixture.repairOnce();
 
             assertThat(report.damagedObjects()).extracting(Problem::subject).containsExactly(sealKey);
-            assertThat(report.quarantinedObjects()).hasSize(1);
+            assertThat(report.lostAndFound())
+                    .hasSize(2)
+                    .allMatch(entry -> entry.reason() == LostAndFoundRow.Reason.UNPROVED_POSITION);
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
             fixture.collectGarbage();
             assertThat(cluster.getObjects())
-                    .containsKeys(
-                            sealKey, report.quarantinedObjects().getFirst().key());
+                    .containsKeys(sealKey, report.lostAndFound().getLast().key());
             assertThat(cluster.runFsck().problems()).isEmpty();
         });
     }
@@ -383,16 +411,25 @@ class RepairTest {
             RepairReport report = fixture.repairOnce();
             cluster.sleepMillis(200_000);
 
-            assertThat(report.uncertainSegments())
-                    .extracting(RepairReport.UncertainSegment::clearedRetention)
+            assertThat(report.suspendedSegments())
+                    .extracting(FsckReport.SuspendedSegment::retention)
                     .containsExactly(shortRetention);
             assertThat(fixture.readText(0, 6)).isEqualTo("aaabbb");
-            assertThat(fixture.getInfo().sealed()).isFalse();
+
+            fixture.commitDecision(
+                    new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false));
+            cluster.sleepMillis(200_000);
+
+            assertThat(fixture.getInfo())
+                    .returns(false, SegmentInfo::suspended)
+                    .returns(false, SegmentInfo::sealed)
+                    .returns(RetentionPolicy.KEEP_ALL, SegmentInfo::retention);
+            assertThat(fixture.readText(0, 6)).isEqualTo("aaabbb");
         });
     }
 
     @Test
-    void extentRowsAloneRestoreTheirSegment() {
+    void extentRowsAloneGoToLostAndFound() {
         runScenario((cluster, fixture) -> {
             fixture.appendText("aaa");
             fixture.owner.process().kill();
@@ -405,6 +442,7 @@ class RepairTest {
             fixture.damageObject(leadingRows.key().format(), InjectedDamage.Kind.DELETE);
 
             fixture.repairOnce();
+            fixture.adoptAll();
 
             assertThat(fixture.getInfo().name()).startsWith("lost+found/");
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa");
@@ -425,6 +463,8 @@ class RepairTest {
                 cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
 
                 assertThat(fixture.repairOnce().lostRanges()).isEmpty();
+                assertThatThrownBy(fixture::getInfo).hasMessageContaining("does not exist");
+                fixture.adoptAll();
 
                 assertThat(fixture.getInfo().name()).startsWith("lost+found/" + fixture.segmentId);
                 assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("a".repeat(500) + "bbb");
@@ -451,8 +491,9 @@ class RepairTest {
             fixture.collectGarbage();
             cluster.await(fixture.owner.container().compactNow());
             fixture.collectGarbage();
+            int blockBytes = fixture.getFirstBlockBytes();
             fixture.damageObject(fixture.getFirstChunkKey(), InjectedDamage.Kind.FLIP_FIRST_BYTE);
-            assertThat(fixture.repairOnce().copiedBytes()).isEqualTo(12L * appendBytes - BLOCK_BYTES);
+            assertThat(fixture.repairOnce().copiedBytes()).isEqualTo(12L * appendBytes - blockBytes);
 
             cluster.await(
                     fixture.owner.container().setRetention(fixture.segmentId, new RetentionPolicy(0, maxSizeBytes)));
@@ -484,7 +525,7 @@ class RepairTest {
             fixture.owner = cluster.startNode();
 
             assertThatThrownBy(fixture::getInfo)
-                    .hasMessageContaining("a repair reserves")
+                    .hasMessageContaining("repair")
                     .isInstanceOfSatisfying(
                             ContainerException.class,
                             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Repairs of an intact container with a running owner, for which the operator reports a key. */
@@ -55,23 +56,23 @@ class ReportedKeyRepairTest {
             RepairCluster.Node pausedOwner = fixture.owner;
             pausedOwner.process().pause();
             ContainerInspector.Version version = cluster.recoverVersion();
-            List<LogKey> nextLogSlot = version.journal().listLogCopies(version.getLogEnd());
+            List<LogKey> nextLogSlot = version.journal()
+                    .listLogCopies(version.getLogEnd().offset() + (freeKey == FreeKey.LOG_SLOT ? 1 : 0));
 
             List<RepairReport> reports =
                     cluster.await(startRepair(cluster, freeKey).reports());
-            cluster.await(cluster.startRepair(
-                            cluster.createOptions(List.of(), /* dryRun= */ false, /* releaseQuarantine= */ true))
-                    .reports());
+            cluster.commitDecision(new Decision.Resolve(_ -> true, Decision.Action.SEAL, /* keepsRetention= */ false));
+            cluster.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false));
             fixture.owner = cluster.startServingNode();
             fixture.collectGarbage();
             fixture.collectGarbage();
 
             assertThat(reports).hasSize(1);
-            assertThat(fixture.getInfo().sealed()).isEqualTo(freeKey == FreeKey.LOG_SLOT);
+            assertThat(fixture.getInfo().sealed()).isEqualTo(freeKey != FreeKey.EPOCH_RECORD);
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
             assertThat(cluster.runFsck().problems()).isEmpty();
             assertThat(nextLogSlot)
-                    .as("seals in the owner's next log slot")
+                    .as("seals in the first log slot that is not reported")
                     .filteredOn(copy -> cluster.getObjects().containsKey(copy.format()))
                     .hasSizeGreaterThanOrEqualTo(LogQuorum.computeMajority(nextLogSlot.size()));
             pausedOwner.process().resume();
@@ -146,7 +147,7 @@ class ReportedKeyRepairTest {
             var release = new CompletableFuture<Void>();
             cluster.store.setFaultInjector(request -> {
                 if (request.operation() == StoreRequest.Operation.CREATE
-                        && request.key().contains("/E2/table/")) {
+                        && request.key().contains("/table/")) {
                     reached.complete(null);
                     return new StoreFault.Hold(release);
                 }
@@ -162,6 +163,41 @@ class ReportedKeyRepairTest {
                     .extracting(Problem::subject)
                     .containsExactly(key);
             cluster.waitForState(fixture.owner, ContainerStatus.State.SERVING);
+            assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
+        });
+    }
+
+    /** The node claims the next epoch during the wait for a checkpoint, or between the fence and the terminal record. */
+    @ParameterizedTest
+    @CsvSource({"LOG_SLOT, false", "LOG_SLOT, true", "JOURNAL_SLOT, false", "JOURNAL_SLOT, true"})
+    void takeoverThatOvertakesTheRepairDoesNotHideTheReportedLoss(FreeKey freeKey, boolean followsFence) {
+        runScenarios((cluster, fixture) -> {
+            fixture.owner.process().kill();
+            String key = freeKey.selectKey(cluster.recoverVersion()).format();
+            RepairCluster.RepairProcess repair = startRepair(cluster, freeKey);
+            var reached = new CompletableFuture<Void>();
+            var release = new CompletableFuture<Void>();
+            cluster.store.setFaultInjector(request -> request.operation() == StoreRequest.Operation.CREATE
+                            && request.key().endsWith("/epoch/E2")
+                            && reached.complete(null)
+                            && followsFence
+                    ? new StoreFault.Hold(release)
+                    : new StoreFault.None());
+            if (followsFence) {
+                cluster.await(reached);
+            } else {
+                cluster.sleepMillis(8000);
+            }
+            fixture.replaceOwner();
+            release.complete(null);
+
+            assertThat(cluster.await(repair.reports()))
+                    .flatExtracting(RepairReport::damagedObjects)
+                    .extracting(Problem::subject)
+                    .containsExactly(key);
+
+            fixture.replaceOwner();
+            assertThat(fixture.getInfo().suspended()).isTrue();
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
         });
     }
@@ -193,7 +229,7 @@ class ReportedKeyRepairTest {
     }
 
     private static RepairCluster.RepairProcess startRepair(RepairCluster cluster, List<ChunkKey> keys) {
-        return cluster.startRepair(cluster.createOptions(keys, /* dryRun= */ false, /* releaseQuarantine= */ false));
+        return cluster.startRepair(cluster.createOptions(keys, /* dryRun= */ false));
     }
 
     private static void runScenarios(BiConsumer<RepairCluster, RepairTest.Fixture> scenario) {

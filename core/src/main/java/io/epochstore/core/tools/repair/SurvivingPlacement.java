@@ -21,8 +21,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Finds the buckets of an epoch whose record may be lost, or may be that of a second claimant. Methods block. */
-final class PlacementSalvage {
-    private PlacementSalvage() {}
+final class SurvivingPlacement {
+    private SurvivingPlacement() {}
 
     /** Prefers the first journal slot, which only the claimant that could serve has written. */
     static EpochPlacement findPlacement(RepairContext context, long epoch) {
@@ -35,6 +35,7 @@ final class PlacementSalvage {
         return readIfIntact(store, () -> JournalRecord.readClaim(store, firstSlot))
                 .map(JournalEdit.ConfirmClaim::placement)
                 .or(() -> readIfIntact(store, () -> EpochRecord.read(store, epoch))
+                        .filter(found -> !found.isTerminal())
                         .map(found -> found.snapshot().placement()))
                 .orElseGet(() -> inferFromListing(context, firstSlot));
     }

@@ -24,11 +24,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the extent rows, the inventory and the log by segment and offset, in pages of bounded size. Blocks; not thread-safe. */
-final class EvidencePages extends AbstractIterator<EvidencePages.Page> {
+final class SourcePages extends AbstractIterator<SourcePages.Page> {
     /**
      * An extent row.
      *
@@ -38,7 +37,7 @@ final class EvidencePages extends AbstractIterator<EvidencePages.Page> {
     record SurvivingExtent(ExtentRow row, boolean exact, boolean listed) {}
 
     /**
-     * Evidence about one segment.
+     * The sources of one segment.
      *
      * @param endOffset this page and its predecessors have every stored source that starts below this offset
      * @param nextRowTimeMillis the commit time of the first sample at or above {@code endOffset} in the next row
@@ -53,13 +52,6 @@ final class EvidencePages extends AbstractIterator<EvidencePages.Page> {
             List<SegmentOperations> sections) {
         boolean isLast() {
             return endOffset == Long.MAX_VALUE;
-        }
-
-        Stream<ChunkKey> streamReferencedKeys() {
-            return rows.stream()
-                    .map(SurvivingExtent::row)
-                    .filter(row -> !row.isLost())
-                    .map(ExtentRow::chunk);
         }
     }
 
@@ -77,8 +69,8 @@ final class EvidencePages extends AbstractIterator<EvidencePages.Page> {
     private Deque<ChunkExtent> packedExtents = new ArrayDeque<>();
     private Deque<SegmentOperations> sections = new ArrayDeque<>();
 
-    /** Creates at least one page for each of {@code segmentIds}, and for each other segment of which there is evidence. */
-    EvidencePages(
+    /** Creates at least one page for each of {@code segmentIds}, and for each other segment that has a source. */
+    SourcePages(
             int pageSize,
             Set<Long> segmentIds,
             Iterator<SurvivingExtent> rows,
@@ -93,6 +85,7 @@ final class EvidencePages extends AbstractIterator<EvidencePages.Page> {
         remainingIds = new TreeSet<>(segmentIds);
         remainingIds.addAll(inventory.getSegmentIds());
         remainingIds.addAll(packedExtentsBySegment.keySet());
+        remainingIds.addAll(sectionsBySegment.keySet());
     }
 
     @Override
@@ -153,7 +146,7 @@ final class EvidencePages extends AbstractIterator<EvidencePages.Page> {
             return false;
         }
         segmentId = remainingIds.removeFirst();
-        segmentChunks = sortByOffset(inventory.takeSegmentChunks(segmentId), SegmentChunkKey::startOffset);
+        segmentChunks = sortByOffset(inventory.listSegmentChunks(segmentId), SegmentChunkKey::startOffset);
         packedExtents = sortByOffset(packedExtentsBySegment.get(segmentId), ChunkExtent::startOffset);
         sections = sortByOffset(sectionsBySegment.get(segmentId), SegmentOperations::startOffset);
         return true;

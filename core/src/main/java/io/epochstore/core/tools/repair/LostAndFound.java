@@ -1,0 +1,84 @@
+package io.epochstore.core.tools.repair;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import io.epochstore.core.format.metadata.LostAndFoundRow;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The index of stored bytes that no segment serves, and that are not proved to be truncated or deleted. Not thread-safe. */
+final class LostAndFound {
+    /** The rows of earlier repairs, by segment id. Their objects need not be listed, so they stay until they are served. */
+    private final ListMultimap<Long, LostAndFoundRow> storedRows =
+            MultimapBuilder.treeKeys().arrayListValues().build();
+
+    private final Map<List<?>, LostAndFoundRow> addedRows = new LinkedHashMap<>();
+
+    void addStoredRow(LostAndFoundRow row) {
+        storedRows.put(row.segmentId(), row);
+    }
+
+    boolean hasStoredRow(long segmentId) {
+        return storedRows.containsKey(segmentId);
+    }
+
+    Collection<LostAndFoundRow> getStoredRows() {
+        return storedRows.values();
+    }
+
+    /** Returns the last known name of {@code segmentId}. */
+    Optional<String> findName(long segmentId) {
+        return storedRows.get(segmentId).stream()
+                .map(LostAndFoundRow::name)
+                .filter(name -> !name.isEmpty())
+                .findFirst();
+    }
+
+    void clear() {
+        storedRows.clear();
+        addedRows.clear();
+    }
+
+    /** Removes the rows of earlier repairs that lie within {@code source}, which a segment now has. */
+    void removeServedRows(long segmentId, ByteSource source) {
+        storedRows
+                .get(segmentId)
+                .removeIf(row -> row.key().equals(source.getKey())
+                        && row.startOffset() >= source.startOffset()
+                        && row.endOffset() <= source.endOffset());
+    }
+
+    void addSource(long segmentId, Optional<String> name, ByteSource source, LostAndFoundRow.Reason reason) {
+        var row = new LostAndFoundRow(
+                segmentId,
+                source.startOffset(),
+                source.endOffset(),
+                source.getKey(),
+                reason,
+                name.or(() -> findName(segmentId)).orElse(""));
+        addedRows.putIfAbsent(identifyRow(row), row);
+    }
+
+    /** Returns all rows. An added one replaces the stored one of the same bytes. */
+    List<LostAndFoundRow> listRows() {
+        return Stream.concat(
+                        storedRows.values().stream().filter(row -> !addedRows.containsKey(identifyRow(row))),
+                        addedRows.values().stream())
+                .toList();
+    }
+
+    /** Returns the rows that no earlier repair has. */
+    List<LostAndFoundRow> listNewRows() {
+        Set<LostAndFoundRow> stored = Set.copyOf(storedRows.values());
+        return addedRows.values().stream().filter(row -> !stored.contains(row)).toList();
+    }
+
+    private static List<?> identifyRow(LostAndFoundRow row) {
+        return List.of(row.segmentId(), row.startOffset(), row.key());
+    }
+}
