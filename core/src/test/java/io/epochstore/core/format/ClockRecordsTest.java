@@ -27,6 +27,14 @@ class ClockRecordsTest {
         assertThat(records.readLatest(Rereader.NONE)).isEqualTo(createPeriods(10));
     }
 
+    @Test
+    void writerProducesTheGoldenBytes() {
+        records.writeRecord(createPeriods(7));
+        ObjectArchive.writeCandidate("clock.txt", store.getObjects());
+
+        assertThat(store.getObjects()).containsExactlyEntriesOf(ObjectArchive.readObjects(6, "clock.txt"));
+    }
+
     private static List<ClockPeriod> createPeriods(long timeMillis) {
         return List.of(new ClockPeriod(1L << 40, -5), new ClockPeriod(0, timeMillis));
     }
