@@ -1,4 +1,4 @@
-# A restore can discard an epoch's operations without a report (open)
+# A restore can discard an epoch's operations without a report
 
 - **Found by** the model author of [the fix for a collected journal](bug-restore-drops-collected-epoch.md).
 - **Symptom.** A container moves during a backup, which gets neither the successor's objects nor those that it collects. After `accept-restore`, operations from before the backup
@@ -15,3 +15,5 @@
   absent, and nothing was reported or quarantined. That backup has the same objects as a correct one from just before the append, so no restore can detect it. With the log buckets first,
   each earlier append is in their copy, or in a checkpoint that the later copy of the journal has. The documents now give that order.
 - **Tests.** In `RestoreTest`, the expected failures `epochOfWhichNoChunkSurvivesIsNotDiscardedWithoutAReport` and `backupAroundACheckpointHasTheEarlierAppendsOrReportsALoss`, which passes with the log first.
+- **Closed** in two parts. The proof covers only a copier that does not coordinate with the cluster, so the built-in backup avoids the loss. For other tools' copies it stands, and the loss is no
+  longer silent: an [import](histories.md) renews every id and states each fork length, so a client with a later position gets `HISTORY_DIVERGED`. The two tests now require that error.

@@ -1,4 +1,4 @@
-# A restore reused the keys of the discarded history (partly open)
+# A restore reused the keys of the discarded history
 
 - **Found by** an independent model tester of the operator's tools.
 - **Symptom.** After the restore of an older backup, a damaged chunk was put back from a later backup, as documented. Reads returned discarded bytes, and `fsck` passed.
@@ -12,3 +12,4 @@
   And if the epoch had slots but no record, the repair replayed them on its own reservation; it now treats that record as lost, and checks the container again after its commit.
 - **Tests.** `RestoredStoreRepairTest.lossOfTheTablesRestoresNoDiscardedBytesIfARepairPrecededTheAcceptance`, `MixedBackupSimulationTest`,
   `StoreIdentityTest.acceptedRestoreReusesNoLogKeyOfTheDiscardedHistory`, and the expected failure `acceptedRestoreWithAnEmptyZooKeeperReusesNoLogKeyOfTheDiscardedHistory`.
+- **Closed** by [histories](histories.md), which replace the skipped epochs. The expected failure is now an ordinary test.

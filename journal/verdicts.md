@@ -26,11 +26,11 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Older resumption supersedes a retention pause | No bug in a release | It takes a pause by a build that writes only to ZooKeeper. Every release, from 0.1.0 on, merges the stored update count at its start and before each update, and then stores the pause. [A superseded pause fails](bug-truncation-after-pause.md) |
 | Two equally wrong clocks | [Fixed](bug-shared-clock-error.md) | A node that reaches no member reads the stored history |
 | A power loss of MinIO loses acknowledged appends | [Fixed](bug-minio-power-loss.md) | On ext4, unless a proxy hides MinIO |
-| A backup around a checkpoint lacks earlier appends | [Open](bug-restore-discards-epoch-silently.md) | Reproduced. No restore can detect it |
+| A backup around a checkpoint lacks earlier appends | [Reported](bug-restore-discards-epoch-silently.md) | An import states each fork length; the built-in backup has the appends |
 | `repair` marks the output of a published compaction | [Fixed](bug-repair-marks-published-compaction.md) | |
 | A lost table chunk hides the chunks of a retired bucket | [Fixed](bug-lost-table-hides-retired-chunks.md) | |
-| After a restore, a compaction deletes the only copy | [Open](bug-audit-deletes-earlier-epoch-copy.md) | Not tried |
-| A restore misses distant discarded epochs in a large bucket | [Open](bug-restore-replays-discarded-log.md) | Not tried |
+| After a restore, a compaction deletes the only copy | [Fixed](histories.md) | An inconsistent copy has no owner before its repair |
+| A restore misses distant discarded epochs in a large bucket | [Fixed](histories.md) | A history needs no skipped epochs |
 | **Wrong answers** | | |
 | Stale read after two wrong 404s | [Fixed](bug-next-epoch-probed-by-one-key.md) | It now takes three wrong responses, for two keys |
 | Other probes of the next epoch trust one GET | [Fixed](bug-next-epoch-probed-by-one-key.md) | |

@@ -1,7 +1,7 @@
 /* Bucket 0 has the epoch records, and bucket 1 the journal of an epoch whose owner hands off. Each is backed up at any time.
  * After the restore of both, the audit must delete no chunk that was published before both backups.
- *   MUTANT_COLLECTED_JOURNAL_IS_EMPTY   the takeover does not compare an empty journal with the epoch's chunks
- * Code: CollectedJournal and Takeover.sealEpoch. */
+ *   MUTANT_COLLECTED_JOURNAL_IS_EMPTY   the import does not compare an empty journal with the epoch's chunks
+ * Code: CollectedJournal and CopyInspection. */
 
 bool has_journal, has_chunk[2], handed_off;
 bool journal_copied, chunk_copied[2];

@@ -1,23 +1,23 @@
 /* Epoch records in one bucket, and the log in another. The store is restored once, each bucket from a copy of its own
  * age. Another cluster or a repair, which has no evidence, may claim an epoch in a store whose buckets agree.
+ * The restore is never accepted; histories.pml has the import.
  * Each MUTANT_* flag removes one rule of docs/store-identity.md and must violate an assertion.
- * Code: Takeover.claimNextEpoch, SupersededEpoch and EpochListing. */
+ * Code: Takeover.claim, SupersededEpoch and EpochListing. */
 
 #define EPOCHS 4
 #define SLOTS 2
 #define CHUNK(e, n) chunks[(e) * SLOTS + (n)]
 
-typedef Record { byte attempt_id, previous_log_end, last_skipped }
+typedef Record { byte attempt_id, previous_log_end }
 
 Record records[EPOCHS + 2];
 byte chunks[(EPOCHS + 1) * SLOTS];      /* the attempt id of the writer, or 0 */
 byte latest, claim_count;
 byte owner_epoch, owner_end;            /* owner_epoch is 0 while nobody serves */
 byte evidence_epoch, evidence_id, evidence_end;
-bit restored, accepted, evidence_lost;
+bit restored, evidence_lost;
 
-#define IS_SKIPPED(e) (records[e].last_skipped >= (e))
-#define LOG_END(e) (IS_SKIPPED(e) || CHUNK(e, 0) == 0 -> 0 : (CHUNK(e, 1) == 0 -> 1 : 2))
+#define LOG_END(e) (CHUNK(e, 0) == 0 -> 0 : (CHUNK(e, 1) == 0 -> 1 : 2))
 #define HAS_KEY(e) (CHUNK(e, 0) + CHUNK(e, 1) > 0)
 #define LISTED (HAS_KEY(4) -> 4 : (HAS_KEY(3) -> 3 : (HAS_KEY(2) -> 2 : HAS_KEY(1))))
 
@@ -26,33 +26,26 @@ bit restored, accepted, evidence_lost;
 #else
 #define RECORDED_END records[evidence_epoch + 1].previous_log_end
 #endif
-#define MAY_CLAIM (evidence_epoch == 0 -> (accepted || LISTED <= latest) : \
+#define MAY_CLAIM (evidence_epoch == 0 -> LISTED <= latest : \
   (records[evidence_epoch].attempt_id == evidence_id && \
    evidence_end <= (evidence_epoch == latest -> LOG_END(latest) : RECORDED_END)))
 
-inline create_record(last) {
+inline create_record() {
   records[latest + 1].previous_log_end = LOG_END(latest);
   for (n : 1 .. records[latest + 1].previous_log_end) {
     assert(CHUNK(latest, n - 1) == records[latest].attempt_id)      /* no discarded chunk is replayed */
   };
   n = 0; latest++; claim_count++;
-  records[latest].attempt_id = claim_count; records[latest].last_skipped = last
+  records[latest].attempt_id = claim_count
 }
 
 active proctype cluster() {
-  byte n, e, last_skipped;
+  byte n, e;
 end:
   do
-  /* One record of a takeover, which may crash after each. */
   :: d_step { latest < EPOCHS && MAY_CLAIM ->
-       last_skipped = records[latest].last_skipped;
-#ifndef MUTANT_REUSE_DISCARDED_EPOCH
-       if :: evidence_epoch == 0 && LISTED > last_skipped -> last_skipped = LISTED :: else fi;
-#endif
-       create_record(last_skipped);
-       assert(!evidence_lost);
-       owner_epoch = (IS_SKIPPED(latest) -> 0 : latest); owner_end = 0; last_skipped = 0 }
-  :: d_step { latest < EPOCHS && LISTED <= latest -> create_record(0); owner_epoch = 0 }    /* without evidence */
+       create_record(); assert(!evidence_lost); owner_epoch = latest; owner_end = 0 }
+  :: d_step { latest < EPOCHS && LISTED <= latest -> create_record(); owner_epoch = 0 }    /* without evidence */
   :: d_step { owner_epoch > 0 && owner_end < SLOTS && CHUNK(owner_epoch, owner_end) == 0 ->
        CHUNK(owner_epoch, owner_end) = records[owner_epoch].attempt_id; owner_end++;
        if :: evidence_epoch != owner_epoch -> evidence_end = 0 :: else fi;
@@ -68,7 +61,5 @@ end:
        for (n : latest * SLOTS .. (EPOCHS + 1) * SLOTS - 1) { if :: chunks[n] = 0 :: skip fi };
        evidence_lost = evidence_epoch > latest || (evidence_epoch == latest && evidence_end > LOG_END(latest));
        n = 0; e = 0 }
-  :: d_step { restored && !accepted && owner_epoch == 0 ->
-       accepted = 1; evidence_lost = 0; evidence_epoch = 0; evidence_id = 0; evidence_end = 0 }
   od
 }

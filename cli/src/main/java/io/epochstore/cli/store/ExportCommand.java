@@ -86,7 +86,7 @@ public final class ExportCommand implements Callable<Integer> {
                 var _ = new ProgressReporter(command, formatProgress)) {
             source.exportBytes(startOffset, length, output);
         }
-        return new Summary(segment.name(), segment.segmentId(), startOffset, source.getExportedBytes());
+        return new Summary(segment.name(), source.findPublicId(), startOffset, source.getExportedBytes());
     }
 
     private OutputStream openOutput() throws IOException {

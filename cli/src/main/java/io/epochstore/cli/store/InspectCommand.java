@@ -10,6 +10,8 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClockRecords;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
+import io.epochstore.core.format.layout.HistoryRecords;
+import io.epochstore.core.format.layout.ImportRecords;
 import io.epochstore.core.format.layout.OwnerRecords;
 import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
@@ -71,6 +73,17 @@ public final class InspectCommand implements Runnable {
                                     source.objects(), source.cluster().clusterId())
                             .readRecord(key)
                             .orElseThrow(this::createNotFoundError));
+                case String key
+                when key.startsWith(HistoryRecords.KEY_PREFIX) ->
+                    printContent(HistoryRecords.readRecord(
+                                    source.objects(), source.cluster().clusterId(), key)
+                            .orElseThrow(this::createNotFoundError));
+                case String key
+                when key.startsWith(ImportRecords.KEY_PREFIX) ->
+                    printContent(
+                            new ImportRecords(source.objects(), source.cluster().clusterId())
+                                    .readRecord(key)
+                                    .orElseThrow(this::createNotFoundError));
                 case String key
                 when BucketRecords.isRecordKey(key) ->
                     printContent(new BucketRecords(source.objects(), source.cluster())

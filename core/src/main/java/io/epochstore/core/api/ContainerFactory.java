@@ -23,7 +23,7 @@ public interface ContainerFactory {
      * Lists the buckets for the {@link TakeoverHint#listedEpoch} of a container of which the cluster has no evidence. Retries
      * until the result is cancelled.
      */
-    CompletableFuture<ListedEpoch> listHighestEpoch(int containerId, boolean restoreAccepted);
+    CompletableFuture<Long> listHighestEpoch(int containerId);
 
     /**
      * Imports a container of which the cluster has no evidence, if the store is an accepted copy and the container has not

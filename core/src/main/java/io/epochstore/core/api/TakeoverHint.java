@@ -14,14 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param journalOffset the first journal slot of that epoch that was not committed
  * @param logOffset the first log slot of that epoch that was not committed
  * @param attemptId the attempt id in that epoch's record
- * @param listedEpoch takes the place of evidence where the cluster has none
+ * @param listedEpoch the highest epoch of which a listing found a key, or 0. If the store lacks its record, the buckets are
+ *     of different ages
  */
 public record TakeoverHint(
         long epoch,
         long journalOffset,
         long logOffset,
         @Nullable UUID attemptId,
-        ListedEpoch listedEpoch) {
+        long listedEpoch) {
     public static final TakeoverHint NONE = new TakeoverHint(0, 0, 0);
 
     /** Creates a hint that is not evidence. */
@@ -30,10 +31,10 @@ public record TakeoverHint(
     }
 
     public TakeoverHint(long epoch, long journalOffset, long logOffset, @Nullable UUID attemptId) {
-        this(epoch, journalOffset, logOffset, attemptId, ListedEpoch.NONE);
+        this(epoch, journalOffset, logOffset, attemptId, 0);
     }
 
-    public TakeoverHint withListedEpoch(ListedEpoch listed) {
+    public TakeoverHint withListedEpoch(long listed) {
         return new TakeoverHint(epoch, journalOffset, logOffset, attemptId, listed);
     }
 

@@ -6,7 +6,6 @@ import io.epochstore.core.api.ClockPeriod;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.EpochClaim;
-import io.epochstore.core.api.ListedEpoch;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.MemoryPool.Priority;
@@ -146,15 +145,14 @@ public final class ContainerRuntime implements ContainerFactory {
     }
 
     @Override
-    public CompletableFuture<ListedEpoch> listHighestEpoch(int containerId, boolean restoreAccepted) {
+    public CompletableFuture<Long> listHighestEpoch(int containerId) {
         return callInScope(
                 containerId,
                 "list-epochs",
                 scope -> new EpochListing(
                                 scope.getStore(),
                                 scope.getSessions()::getSession,
-                                scope.getEnvironment().scheduler(),
-                                restoreAccepted)
+                                scope.getEnvironment().scheduler())
                         .findHighestEpoch());
     }
 

@@ -21,6 +21,7 @@ import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.maintenance.audit.KeyClassifier;
 import io.epochstore.core.maintenance.audit.KeyStatus;
 import io.epochstore.core.recovery.CollectedJournal;
+import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.LossProof;
 import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.core.state.segment.LiveChunk;
@@ -55,11 +56,17 @@ final class CopyInspection {
     private long referencedChunkCount;
     private long highestEpoch;
 
+    /** Whether an earlier version has skipped the state's epoch, and so discarded its slots. */
+    private final boolean isSkipped;
+
     CopyInspection(ContainerStore store, Scheduler scheduler, TableStore tables, RecoveredState state) {
         this.store = store;
         this.scheduler = scheduler;
         journal = state.journal();
         logEnd = state.getLogEnd();
+        isSkipped = EpochRecord.readIfIntact(store, journal.epoch())
+                .filter(EpochRecord::isSkipped)
+                .isPresent();
         snapshot = new Snapshot(
                 new MetadataView(store.containerId(), tables.openView(journal.tables())),
                 state.liveLog().stream().map(LiveChunk::new).toList());
@@ -130,7 +137,7 @@ final class CopyInspection {
             if (isDataChunk(key) && key.epoch() >= journal.epoch()) {
                 verifyNoLaterBytes(key);
             }
-        } else if (key.epoch() >= journal.epoch()) {
+        } else if (key.epoch() > journal.epoch() || (key.epoch() == journal.epoch() && !isSkipped)) {
             LossProof.asSlot(key).ifPresent(this::verifyNoLaterCommit);
         }
         return false;

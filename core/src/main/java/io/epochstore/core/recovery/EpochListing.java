@@ -1,6 +1,5 @@
 package io.epochstore.core.recovery;
 
-import io.epochstore.core.api.ListedEpoch;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -32,30 +31,26 @@ public final class EpochListing {
     /** The search in a large bucket ends after this many consecutive epochs without a key. */
     private static final int MAX_EPOCH_GAP = 8;
 
-    private static final int MAX_EPOCH_GAP_AFTER_RESTORE = 128;
     private static final int MAX_CONCURRENT_REQUESTS = 16;
     private static final Duration UNREACHABLE_BUCKET_DELAY = Duration.ofMillis(500);
 
     private final ContainerStore store;
     private final IntFunction<ObjectStore> buckets;
     private final Scheduler scheduler;
-    private final boolean restoreAccepted;
     private final AtomicLong highestEpoch = new AtomicLong();
 
     /** Creates a listing that calls {@code buckets} with a bucket index. */
-    public EpochListing(
-            ContainerStore store, IntFunction<ObjectStore> buckets, Scheduler scheduler, boolean restoreAccepted) {
+    public EpochListing(ContainerStore store, IntFunction<ObjectStore> buckets, Scheduler scheduler) {
         this.store = store;
         this.buckets = buckets;
         this.scheduler = scheduler;
-        this.restoreAccepted = restoreAccepted;
     }
 
     /** Makes no request for a single bucket, in which the permanent journal slot 1 shows an epoch without a record. */
-    public ListedEpoch findHighestEpoch() {
+    public long findHighestEpoch() {
         BucketRecord bucketRecord = store.buckets().getRecord();
         if (bucketRecord.getBucketCount() == 1) {
-            return new ListedEpoch(0, restoreAccepted);
+            return 0;
         }
         Set<Integer> largeBuckets = new ConcurrentSkipListSet<>();
         forEachInParallel(bucketRecord.listInUse().stream().filter(this::isActive), bucket -> {
@@ -67,16 +62,15 @@ public final class EpochListing {
         if (!largeBuckets.isEmpty()) {
             listFollowingEpochs(largeBuckets);
         }
-        return new ListedEpoch(highestEpoch.get(), restoreAccepted);
+        return highestEpoch.get();
     }
 
     private void listFollowingEpochs(Set<Integer> largeBuckets) {
-        int maxGap = restoreAccepted ? MAX_EPOCH_GAP_AFTER_RESTORE : MAX_EPOCH_GAP;
         long lastListedEpoch =
                 highestEpoch.accumulateAndGet(new EpochSearch(store, scheduler).findRecentEpoch(), Math::max);
-        while (lastListedEpoch < highestEpoch.get() + maxGap) {
+        while (lastListedEpoch < highestEpoch.get() + MAX_EPOCH_GAP) {
             long firstEpoch = lastListedEpoch + 1;
-            lastListedEpoch = highestEpoch.get() + maxGap;
+            lastListedEpoch = highestEpoch.get() + MAX_EPOCH_GAP;
             forEachInParallel(
                     LongStream.rangeClosed(firstEpoch, lastListedEpoch)
                             .mapToObj(epoch -> ChunkKey.formatEpochPrefix(store.containerId(), epoch))
@@ -99,10 +93,10 @@ public final class EpochListing {
         return cursor == null;
     }
 
-    /** An unreachable log bucket lists as empty. Only an ordinary start with three of them may continue without it. */
+    /** An unreachable log bucket lists as empty. Only a cluster with three of them may continue without it. */
     private ListPage listPage(int bucket, String prefix, @Nullable String cursor) {
-        boolean required = restoreAccepted
-                || store.buckets().getRecord().listActive(BucketRecord.Role.LOG).size() == 1;
+        boolean required =
+                store.buckets().getRecord().listActive(BucketRecord.Role.LOG).size() == 1;
         while (true) {
             boolean wasListed = isListed(bucket);
             ListPage page = buckets.apply(bucket).list(prefix, cursor);
@@ -125,7 +119,7 @@ public final class EpochListing {
     /** A repair writes tables and segment chunks before its claim, so they must not make a store count as behind. */
     private long getUsedEpoch(ChunkKey key) {
         boolean mayPrecedeClaim = key instanceof TableKey || key instanceof SegmentChunkKey;
-        return mayPrecedeClaim && !restoreAccepted ? key.epoch() - 1 : key.epoch();
+        return mayPrecedeClaim ? key.epoch() - 1 : key.epoch();
     }
 
     private <T> void forEachInParallel(Stream<T> inputs, Consumer<T> action) {

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  * @param previousLogEnd the slot after the previous epoch's log; 0 in the first epoch
  * @param snapshot the epoch's first journal version
  * @param permanentSlots the slots of the previous epoch that are never deleted
- * @param reservedUntilMillis the store's time before which no takeover follows, because a repair is running; or 0
+ * @param reservedUntilMillis 0 unless a repair of format 5 or lower created the record to postpone takeovers
  * @param repairedLogEnd in the record that commits a repair, the slot of the previous log below which the repair has replayed
  *     or reported every operation; {@link #ALL_SLOTS} if it has sealed the segments for a loss of the last slots
  * @param lastSkippedEpoch 0 unless this epoch is {@linkplain #isSkipped skipped}; then so are all up to that one
@@ -107,33 +107,6 @@ public record EpochRecord(
                 end.seals());
     }
 
-    /** Returns this result of {@link #buildSuccessor} without the marks of the journal records up to {@code lastVersion}. */
-    EpochRecord withKeptJournal(JournalState lastVersion) {
-        return new EpochRecord(
-                ownerId,
-                attemptId,
-                previousJournalEnd,
-                previousLogEnd,
-                snapshot.withoutMarks(
-                        lastVersion.getJournalKey(JournalState.FIRST_SLOT + 1),
-                        Math.max(0, lastVersion.offset() - JournalState.FIRST_SLOT)),
-                getPermanentSeals());
-    }
-
-    EpochRecord withReservation(long untilMillis) {
-        return new EpochRecord(
-                ownerId,
-                attemptId,
-                previousJournalEnd,
-                previousLogEnd,
-                snapshot,
-                permanentSlots,
-                untilMillis,
-                repairedLogEnd,
-                lastSkippedEpoch,
-                historyLink);
-    }
-
     EpochRecord withRepairedLogEnd(long offset) {
         return new EpochRecord(
                 ownerId,
@@ -167,22 +140,8 @@ public record EpochRecord(
         return historyLink.nextFirstEpoch() != 0;
     }
 
-    EpochRecord withLastSkippedEpoch(long epoch) {
-        return new EpochRecord(
-                ownerId,
-                attemptId,
-                previousJournalEnd,
-                previousLogEnd,
-                snapshot,
-                permanentSlots,
-                reservedUntilMillis,
-                repairedLogEnd,
-                epoch,
-                historyLink);
-    }
-
     /**
-     * Returns whether the history that a restore discarded may have used this epoch's keys. The epoch then has no owner,
+     * Returns whether a restore of format 4 or 5 skipped this epoch, whose keys the discarded history may have used. It has no owner,
      * and its journal and log must not be read.
      */
     public boolean isSkipped() {
@@ -264,7 +223,7 @@ public record EpochRecord(
      * Returns whether the previous journal is permanent, because its intents tell the chunks of a restored history from those of
      * the discarded one. An earlier build marked that journal, and so does a reservation that found no chunk without an intent.
      */
-    public boolean keepsPreviousJournal() {
+    private boolean keepsPreviousJournal() {
         return (isSkipped() || (reservedUntilMillis != 0 && previousJournalEnd > JournalState.FIRST_SLOT + 1))
                 && snapshot.garbage().stream()
                         .noneMatch(range -> range.firstKey() instanceof JournalKey slot

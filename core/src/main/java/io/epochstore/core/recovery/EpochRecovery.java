@@ -126,9 +126,6 @@ final class EpochRecovery {
 
     /** Fences the owner, runs {@code revokeEpoch}, and seals the journal and the log, in that order. */
     SealedEpoch seal(TakeoverHint hint, Runnable revokeEpoch) {
-        if (epochRecord.isSkipped()) {
-            return new SealedEpoch(loadFirstState(List.of()), EpochEnd.ofStoppedOwner(epochRecord.snapshot(), 0));
-        }
         verifyLogNotRetired(hint);
         CompletableFuture<?> logScan = CompletableFuture.allOf();
         if (sealsObserved) {

@@ -1,6 +1,5 @@
 package io.epochstore.core.recovery;
 
-import io.epochstore.core.api.ListedEpoch;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.BucketBehindException;
@@ -51,10 +50,9 @@ final class EpochSearch {
     Optional<EpochRecord> findLatest(TakeoverHint hint) {
         Optional<EpochRecord> latest = searchFromHint(hint);
         long epoch = latest.map(found -> found.snapshot().epoch()).orElse(0L);
-        ListedEpoch listed = hint.listedEpoch();
-        if (epoch < listed.epoch() && !listed.restoreAccepted()) {
+        if (epoch < hint.listedEpoch()) {
             throw new BucketBehindException(
-                    getKey(epoch + 1), "a stored key proves the claim of epoch " + listed.epoch());
+                    getKey(epoch + 1), "a stored key proves the claim of epoch " + hint.listedEpoch());
         }
         return latest;
     }

@@ -3,11 +3,9 @@ package io.epochstore.core.recovery;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Longs;
 import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.format.journal.EpochEnd;
 import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
@@ -22,7 +20,6 @@ import io.epochstore.core.format.layout.IncompatibleStoreException;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
-import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.log.LogQuorum;
 import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.log.StoredLogHeader;
@@ -31,7 +28,6 @@ import io.epochstore.core.witness.ContainerWitness;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -158,41 +154,17 @@ public final class Takeover {
      */
     public RecoveredState claim(String ownerId, TakeoverHint hint) {
         TakeoverHint position = hint.merge(callWitness(() -> witness.readPosition(scheduler)));
-        return claimNextEpoch(ownerId, position, Duration.ZERO, /* keepsJournal= */ false);
-    }
-
-    /**
-     * Like {@link #claim}, for a repair. For {@code duration}, by the store's clock, every claim of the next epoch except
-     * {@link #claimRebuilt} fails with a {@link CorruptObjectException}. Safety does not depend on that.
-     *
-     * @param keepsJournal see {@link EpochRecord#keepsPreviousJournal}
-     */
-    public RecoveredState claimReserved(String ownerId, Duration duration, boolean keepsJournal) {
-        return claimNextEpoch(ownerId, TakeoverHint.NONE, duration, keepsJournal);
-    }
-
-    /**
-     * Claims the epoch of {@code snapshot}, which a repair has built. The caller has already occupied {@code seals}.
-     *
-     * @param repairedLogEnd see {@link EpochRecord}
-     * @throws FencedException if another contender claimed that epoch
-     */
-    public void claimRebuilt(
-            String ownerId,
-            long previousJournalEnd,
-            long previousLogEnd,
-            long repairedLogEnd,
-            JournalState snapshot,
-            List<SystemChunkKey> seals) {
-        createRecord(new EpochRecord(ownerId, generateAttemptId(), previousJournalEnd, previousLogEnd, snapshot, seals)
-                .withRepairedLogEnd(repairedLogEnd));
+        PreparedClaim claim = account.runAdmitted(scheduler, () -> prepareClaim(ownerId, position));
+        // This holds no more memory than the new owner will, so the next takeover may start.
+        createRecord(claim.epochRecord());
+        return claim.state();
     }
 
     /** Returns empty if the container has never had an owner. */
     private Optional<EpochRecovery> findEpochToSeal(TakeoverHint hint) {
         EpochRecovery recovery = prefetched;
         prefetched = null;
-        if (recovery != null && Math.max(hint.epoch(), hint.listedEpoch().epoch()) <= recovery.getEpoch()) {
+        if (recovery != null && Math.max(hint.epoch(), hint.listedEpoch()) <= recovery.getEpoch()) {
             verifyEvidence(recovery, hint);
             CompletableFuture<Boolean> latest = scheduler.fork(
                     "epoch-confirm", () -> store.rereadOnFailure(() -> epochs.isLatest(recovery.getEpoch())));
@@ -408,21 +380,15 @@ public final class Takeover {
 
     private SealedEpoch sealEpoch(EpochRecovery recovery, TakeoverHint hint) {
         EpochRecord latest = recovery.getEpochRecord();
-        if (latest.reservedUntilMillis() != 0
-                && store.getTimeMillis(environment.clock()) < latest.reservedUntilMillis()) {
+        if (latest.isSkipped()) {
             throw CorruptObjectException.forReservation(
                     latest.getKey(),
-                    "a repair reserves the container until " + Instant.ofEpochMilli(latest.reservedUntilMillis()));
+                    "an earlier version has not finished a restore; run 'epochstore cluster accept-restore'");
         }
         long startNanos = environment.clock().nanoTime();
         SealedEpoch sealedEpoch = runUnlessSuperseded(recovery, () -> {
             if (latest.mayDependOnLastJournalRecord()) {
                 recovery.tryReadCommitted(hint).ifPresent(verifyJournalEnd);
-            }
-            if (hint.listedEpoch().restoreAccepted() && !latest.isSkipped()) {
-                CollectedJournal.findLoss(store, recovery.scanJournal(hint)).ifPresent(loss -> {
-                    throw loss;
-                });
             }
             return recovery.seal(hint, () -> revokeEpoch(recovery));
         });
@@ -493,50 +459,23 @@ public final class Takeover {
 
     private record PreparedClaim(EpochRecord epochRecord, RecoveredState state) {}
 
-    private RecoveredState claimNextEpoch(
-            String ownerId, TakeoverHint hint, Duration reservation, boolean keepsJournal) {
-        PreparedClaim claim =
-                account.runAdmitted(scheduler, () -> prepareClaim(ownerId, hint, reservation, keepsJournal));
-        // This holds no more memory than the new owner will, so the next takeover may start.
-        createRecord(claim.epochRecord());
-        return claim.state();
-    }
-
-    private PreparedClaim prepareClaim(String ownerId, TakeoverHint hint, Duration reservation, boolean keepsJournal) {
+    private PreparedClaim prepareClaim(String ownerId, TakeoverHint hint) {
         Optional<EpochRecovery> latest = findEpochToSeal(hint);
-        long lastSkippedEpoch = latest.map(recovery -> recovery.getEpochRecord().lastSkippedEpoch())
-                .orElse(0L);
-        if (hint.listedEpoch().restoreAccepted()) {
-            // At least one skipped record follows the restored epoch, and shows that the slots above its ends are
-            // discarded.
-            long nextEpoch = latest.map(recovery -> recovery.getEpoch() + 1).orElse(0L);
-            lastSkippedEpoch = Longs.max(lastSkippedEpoch, hint.listedEpoch().epoch(), nextEpoch);
+        if (latest.isEmpty()) {
+            EpochRecord first = buildFirstRecord(ownerId);
+            return new PreparedClaim(first, new RecoveredState(first.snapshot(), List.of()));
         }
-        SealedEpoch previous = latest.map(recovery -> sealEpoch(recovery, hint)).orElse(null);
-        long timeMillis = store.getTimeMillis(environment.clock());
-        EpochRecord epochRecord = previous == null
-                ? buildFirstRecord(ownerId)
-                : EpochRecord.buildSuccessor(
-                        store, ownerId, generateAttemptId(), previous.state().journal(), previous.end(), timeMillis);
-        if (previous != null && (keepsJournal || epochRecord.snapshot().epoch() <= lastSkippedEpoch)) {
-            epochRecord = epochRecord.withKeptJournal(previous.state().journal());
-        }
-        while (epochRecord.snapshot().epoch() <= lastSkippedEpoch) {
-            epochRecord.withLastSkippedEpoch(lastSkippedEpoch).create(store);
-            JournalState skipped = epochRecord.snapshot();
-            epochRecord = EpochRecord.buildSuccessor(
-                    store, ownerId, generateAttemptId(), skipped, EpochEnd.ofStoppedOwner(skipped, 0), timeMillis);
-        }
-        JournalState snapshot = epochRecord.snapshot();
-        account.releaseHeadersExcept(snapshot::isLiveLog);
-        return new PreparedClaim(
-                epochRecord.withReservation(reservation.isZero() ? 0 : timeMillis + reservation.toMillis()),
-                previous == null
-                        ? new RecoveredState(snapshot, List.of())
-                        : new RecoveredState(
-                                snapshot,
-                                previous.state().liveLog(),
-                                previous.state().logStart()));
+        SealedEpoch previous = sealEpoch(latest.get(), hint);
+        RecoveredState last = previous.state();
+        EpochRecord successor = EpochRecord.buildSuccessor(
+                store,
+                ownerId,
+                generateAttemptId(),
+                last.journal(),
+                previous.end(),
+                store.getTimeMillis(environment.clock()));
+        account.releaseHeadersExcept(successor.snapshot()::isLiveLog);
+        return new PreparedClaim(successor, new RecoveredState(successor.snapshot(), last.liveLog(), last.logStart()));
     }
 
     private EpochRecord buildFirstRecord(String ownerId) {

@@ -4,14 +4,18 @@ import static io.epochstore.core.container.TestCluster.CLUSTER;
 import static io.epochstore.core.container.TestCluster.CONTAINER_ID;
 
 import com.google.common.collect.ImmutableMap;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.ImportRecords;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.history.HistoryReport;
 import io.epochstore.core.history.IdRenewal;
 import io.epochstore.core.history.NewHistory;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
-/** Copies, restores and new histories of a {@link TestCluster} with one bucket. */
+/** Copies, restores and new histories of a {@link TestCluster}. */
 final class HistoryFixture {
     private HistoryFixture() {}
 
@@ -34,6 +38,27 @@ final class HistoryFixture {
 
     static HistoryReport commitEndedState(NewHistory history, IdRenewal renewal) {
         return history.commit(history.recoverEndedEpoch().orElseThrow(), renewal, _ -> {});
+    }
+
+    static void acceptRestore(TestCluster cluster) {
+        new ImportRecords(cluster.store.getBackingStore(), CLUSTER.clusterId())
+                .append(cluster.environment.random().nextLong(1, Long.MAX_VALUE));
+    }
+
+    static CompletableFuture<?> startImport(TestCluster cluster, String nodeId) {
+        cluster.createContainer(nodeId, CONTAINER_ID).close();
+        // The simulated node loads its bucket record in the background.
+        cluster.sleepMillis(1000);
+        return cluster.getRuntime(nodeId).importIfAccepted(CONTAINER_ID, () -> {});
+    }
+
+    /** Does what a node does with a container of which the cluster has no evidence. */
+    static Container importAndStartOpening(TestCluster cluster, String nodeId) {
+        Container container = cluster.createContainer(nodeId, CONTAINER_ID);
+        cluster.await(startImport(cluster, nodeId));
+        var _ = container.open(TakeoverHint.NONE.withListedEpoch(
+                cluster.await(cluster.getRuntime(nodeId).listHighestEpoch(CONTAINER_ID))));
+        return container;
     }
 
     static Map<String, byte[]> copyObjects(TestCluster cluster) {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.BucketBehindException;
 import io.epochstore.simulator.StoreFault;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -105,7 +104,7 @@ class ClaimEvidenceTest {
             owner.appendSerially(5);
             fixture.deleteObject(TakeoverFixture.getLogKey(1, 4));
             IntStream.range(0, laterEpochCount)
-                    .forEach(_ -> fixture.startNode("other-cluster").claimReserved(Duration.ZERO));
+                    .forEach(_ -> fixture.startNode("other-cluster").claimWithoutServing());
 
             assertRefusedWithoutWrites(fixture, owner.getEvidence(), "c7/E1/log/O4");
         });

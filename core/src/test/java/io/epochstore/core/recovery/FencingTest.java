@@ -212,20 +212,6 @@ class FencingTest {
         });
     }
 
-    @Test
-    void reservationStopsTakeoversUntilItExpires() {
-        runScenario(10, fixture -> {
-            fixture.startOwner("owner").appendSerially(3);
-            fixture.startNode("repair").claimReserved(Duration.ofMinutes(5));
-            int objectCount = fixture.getObjects().size();
-            assertThatThrownBy(() -> fixture.startOwner("early"))
-                    .hasMessageContaining("a repair reserves the container");
-            assertThat(fixture.getObjects()).hasSize(objectCount);
-            fixture.scheduler.sleep(Duration.ofMinutes(5));
-            assertThat(fixture.startOwner("late").getAcknowledgedCount()).isEqualTo(3);
-        });
-    }
-
     static LongStream streamSeeds() {
         return LongStream.range(0, Long.getLong("epochstore.takeover.seeds", 20));
     }

@@ -58,10 +58,10 @@ class TaggedFieldsFormatTest {
                                     ORIGIN,
                                     OWNER.storeId(),
                                     /* unsafeAccepted= */ true))));
-    private static final EpochRecord EPOCH = new EpochRecord(
-                    "repair", new UUID(9, 10), BASE, BASE + 1, createState(0), List.of())
-            .withRepairedLogEnd(BASE + 2)
-            .withLastSkippedEpoch(BASE + 3);
+    private static final EpochRecord EPOCH = SkippedEpochs.markSkipped(
+            new EpochRecord("repair", new UUID(9, 10), BASE, BASE + 1, createState(0), List.of())
+                    .withRepairedLogEnd(BASE + 2),
+            BASE + 3);
 
     /** The version before slot 15, which holds a delta, and slot 16, which holds a snapshot. */
     private static final JournalState JOURNAL = createState(14);

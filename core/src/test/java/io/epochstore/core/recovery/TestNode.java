@@ -100,8 +100,8 @@ final class TestNode {
         return fixture.scheduler.await(startClaim(hint));
     }
 
-    void claimReserved(Duration duration) {
-        runTask(() -> takeover.claimReserved(process.getName(), duration, /* keepsJournal= */ false));
+    void claimWithoutServing() {
+        runTask(() -> takeover.claim(process.getName(), TakeoverHint.NONE));
     }
 
     void prefetch(TakeoverHint position) {

@@ -348,8 +348,8 @@ final class ContainerSupervisor {
         } finally {
             importing = false;
         }
-        return hint.withListedEpoch(awaitUnlessTerminated(
-                container, context.factory().listHighestEpoch(containerId, /* restoreAccepted= */ false)));
+        return hint.withListedEpoch(
+                awaitUnlessTerminated(container, context.factory().listHighestEpoch(containerId)));
     }
 
     private <T> T awaitUnlessTerminated(Container container, CompletableFuture<T> step) {

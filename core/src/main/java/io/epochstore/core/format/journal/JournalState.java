@@ -87,23 +87,6 @@ public record JournalState(
                 committedLogOffset);
     }
 
-    /** Returns this version without the marks of {@code count} consecutive keys from {@code firstKey} on. */
-    public JournalState withoutMarks(ChunkKey firstKey, long count) {
-        return new JournalState(
-                containerId,
-                epoch,
-                offset,
-                tables,
-                inheritedLog,
-                logStart,
-                intents,
-                garbage.stream()
-                        .flatMap(range -> range.subtract(firstKey, count).stream())
-                        .toList(),
-                placement,
-                committedLogOffset);
-    }
-
     JournalState withCommittedLogOffset(long newOffset) {
         return new JournalState(
                 containerId, epoch, offset, tables, inheritedLog, logStart, intents, garbage, placement, newOffset);

@@ -38,10 +38,16 @@ public final class Format {
     /** A history's first epoch exceeds all earlier epochs by a random number from this value to twice this value. */
     public static final long MIN_HISTORY_EPOCH_GAP = 1L << 42;
 
+    /** No history reaches this many epochs. */
+    private static final long MAX_HISTORY_EPOCHS = 1L << 31;
+
     private Format() {}
 
-    /** Returns whether two epochs, of which one precedes the other's history or shares it, are in the same history. */
+    /**
+     * Returns whether two epochs are in the same history. That is exact within one lineage. Two histories that continue the same
+     * state are taken for one with a probability of 2^-10.
+     */
     public static boolean isSameHistory(long epoch, long otherEpoch) {
-        return Math.abs(epoch - otherEpoch) < MIN_HISTORY_EPOCH_GAP;
+        return Math.abs(epoch - otherEpoch) < MAX_HISTORY_EPOCHS;
     }
 }

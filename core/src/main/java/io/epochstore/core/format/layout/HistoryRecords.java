@@ -1,7 +1,9 @@
 package io.epochstore.core.format.layout;
 
+import io.epochstore.objectstore.ObjectStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -69,15 +71,22 @@ public final class HistoryRecords {
         }
     }
 
+    /** Returns the record at {@code key}, which may be of any container, or empty if it is absent. */
+    public static Optional<Start> readRecord(ObjectStore objects, UUID clusterId, String key) {
+        return new NumberedRecords(objects, clusterId, ObjectKind.HISTORY, KEY_PREFIX)
+                .readBody(key)
+                .map(body -> {
+                    var start =
+                            new Start(body.readVarLong(), body.readVarLong(), body.readBoolean(), body.readVarLong());
+                    var _ = TaggedFields.readFrom(body);
+                    return start;
+                });
+    }
+
     private Optional<Start> readIfIntact(int number) {
         try {
-            return store.rereadOnFailure(() -> records.readBody(records.formatKey(number))
-                    .map(body -> {
-                        var start = new Start(
-                                body.readVarLong(), body.readVarLong(), body.readBoolean(), body.readVarLong());
-                        var _ = TaggedFields.readFrom(body);
-                        return start;
-                    }));
+            return store.rereadOnFailure(
+                    () -> readRecord(store.objects(), store.clusterId(), records.formatKey(number)));
         } catch (CorruptObjectException damage) {
             if (damage.isRefused()) {
                 throw damage;

@@ -1,6 +1,7 @@
 package io.epochstore.core.format.layout;
 
 import io.epochstore.objectstore.ObjectStore;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 
@@ -15,6 +16,8 @@ public final class ImportRecords {
     private static final int COPY_COUNT = 2;
 
     private final NumberedRecords records;
+
+    public record Acceptance(long importId) {}
 
     public ImportRecords(ObjectStore objects, UUID clusterId) {
         records = new NumberedRecords(objects, clusterId, ObjectKind.IMPORT, KEY_PREFIX);
@@ -48,12 +51,19 @@ public final class ImportRecords {
         }
     }
 
+    /** Returns the record at {@code key}, or empty if it is absent. */
+    public Optional<Acceptance> readRecord(String key) {
+        return records.readBody(key).map(body -> {
+            var acceptance = new Acceptance(body.readVarLong());
+            var _ = TaggedFields.readFrom(body);
+            return acceptance;
+        });
+    }
+
     private long readId(int number) {
         String key = records.formatKey(number);
-        BinaryReader body = records.readBody(key)
-                .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "an earlier read found it present"));
-        long importId = body.readVarLong();
-        var _ = TaggedFields.readFrom(body);
-        return importId;
+        return readRecord(key)
+                .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "an earlier read found it present"))
+                .importId();
     }
 }

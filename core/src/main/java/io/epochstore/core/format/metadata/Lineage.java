@@ -183,13 +183,18 @@ public final class Lineage {
         return length.isPresent() ? Optional.of(new Fork(storedId, length.getAsLong())) : Optional.empty();
     }
 
-    /** Returns whether a history of this lineage has allocated {@code publicId}, given the current one's {@code nextSerial}. */
-    public boolean isAllocated(long publicId, long nextSerial) {
+    /** Returns whether a history of this lineage may have issued {@code publicId}, given the current one's {@code nextSerial}. Blocks. */
+    public boolean isIssued(long publicId, long nextSerial, MetadataView tables) {
         int index = findIssuingIndex(publicId);
-        long serial =
-                publicId / Format.MAX_CONTAINERS - histories.get(index).row.serialShift();
-        return serial
-                < (index + 1 < histories.size() ? histories.get(index + 1).row.firstSerial() : nextSerial);
+        HistoryRow history = histories.get(index).row;
+        long storedId = publicId - history.getIdShift();
+        long serial = storedId / Format.MAX_CONTAINERS;
+        return serial < history.firstSerial()
+                ? tables.getFork(history.firstEpoch(), storedId).isPresent()
+                : serial
+                        < (index + 1 < histories.size()
+                                ? histories.get(index + 1).row.firstSerial()
+                                : nextSerial);
     }
 
     private int findIssuingIndex(long publicId) {

@@ -156,7 +156,7 @@ final class OrphanScanner {
     }
 
     /**
-     * Returns the chunks from before a restore. After backups of different ages, such a chunk may be the only copy of bytes whose
+     * Returns the chunks from before a restore of format 4 or 5. After backups of different ages, such a chunk may be the only copy of bytes whose
      * referenced chunk is missing: the input of a compaction in any earlier epoch, or its output in a discarded one.
      */
     private Set<ChunkKey> selectRestoredChunks(List<ChunkKey> orphans) {

@@ -6,11 +6,8 @@ import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.PackKey;
-import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.PinRow;
-import io.epochstore.core.format.metadata.QuarantineRow;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
 import io.epochstore.core.recovery.LossProof;
@@ -78,9 +75,6 @@ public final class Collector {
 
     /** Confined to the loop. A version that another journal record is known to follow. */
     private @Nullable JournalState supersededVersion;
-
-    /** Confined to the loop. */
-    private boolean restoredMarksQuarantined;
 
     private enum BatchResult {
         /** There were no marks. */
@@ -269,11 +263,6 @@ public final class Collector {
         RequestClass requestClass = overdue ? RequestClass.PROMOTED : RequestClass.MAINTENANCE;
         SlotInspector.Result inspection = requestClass.call(
                 () -> inspector.inspectKeys(batch.listKeys(), batch.version().journal()));
-        if (inspector.hasFoundRestore() && !restoredMarksQuarantined) {
-            // The marks of the slots stay until this is complete, so that a successor continues it.
-            restoredMarksQuarantined = quarantineRestoredMarks(maxRows);
-            return BatchResult.FULL;
-        }
         quarantineProofs(batch, inspection.retainedKeys());
         DeletionOutcome outcome = requestClass.call(() -> DeletionOutcome.deleteKeys(context, inspection));
         Optional<ObjectStoreException> failure = outcome.failure();
@@ -297,24 +286,6 @@ public final class Collector {
             throw failure.get();
         }
         return full ? BatchResult.FULL : BatchResult.LAST;
-    }
-
-    /**
-     * Replaces the marks of inherited packs and segment chunks by quarantine rows, and returns whether none remains. After backups
-     * of different ages, such a chunk may be the only copy of bytes whose referenced chunk is missing.
-     */
-    private boolean quarantineRestoredMarks(int maxRows) {
-        DeletionBatch marks = context.host().readDurable(version -> {
-            Predicate<ChunkKey> isRestored =
-                    key -> key.epoch() < version.journal().epoch()
-                            && (key instanceof PackKey || key instanceof SegmentChunkKey);
-            return DeletionBatch.readMarks(
-                    version, Integer.MAX_VALUE, 0, maxRows, isRestored, /* isInFailedBucket= */ _ -> false);
-        });
-        if (!marks.isEmpty()) {
-            quarantineMarks(marks, _ -> QuarantineRow.RESTORE_REASON);
-        }
-        return marks.rows().size() < maxRows;
     }
 
     private void quarantineMarks(DeletionBatch marks, Function<ChunkKey, String> getReason) {

@@ -11,9 +11,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Format;
-import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.Rereader;
-import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.log.CancellableStore;
@@ -35,7 +33,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 
 /**
  * Reads each marked slot above the sealed end of an earlier epoch before its deletion. It is normally absent or a fenced
@@ -53,8 +50,6 @@ final class SlotInspector {
             .executor(Runnable::run)
             .maximumSize(MAX_CACHED_EPOCHS)
             .build();
-
-    private volatile boolean foundRestore;
 
     /**
      * The keys of one batch, by what the collector does with them.
@@ -80,24 +75,9 @@ final class SlotInspector {
                 .filter(key -> key.epoch() < journal.epoch())
                 .flatMap(key -> LossProof.asSlot(key).stream())
                 .toList();
-        List<ChunkKey> dataChunks = keys.stream()
-                .filter(key -> key instanceof PackKey || key instanceof SegmentChunkKey)
-                .toList();
-        // Any earlier epoch with a marked slot may be a restored one, even if this batch omits its slots.
-        long minDataEpoch = dataChunks.stream().mapToLong(ChunkKey::epoch).min().orElse(journal.epoch());
-        List<Long> epochs = Stream.concat(
-                        slots.stream(),
-                        journal.garbage().stream()
-                                .flatMap(range -> LossProof.asSlot(range.firstKey()).stream())
-                                .filter(slot -> slot.epoch() >= minDataEpoch && slot.epoch() < journal.epoch()))
-                .map(ChunkKey::epoch)
-                .distinct()
-                .toList();
-        Map<Long, List<SystemChunkKey>> ends = readWithTimeout(epochs, this::readEnds);
-        long lastUnreadEpoch =
-                epochs.stream().filter(epoch -> !ends.containsKey(epoch)).reduce(0L, Math::max);
+        Map<Long, List<SystemChunkKey>> ends =
+                readWithTimeout(slots.stream().map(ChunkKey::epoch).distinct().toList(), this::readEnds);
         Set<ChunkKey> unreadKeys = new HashSet<>();
-        dataChunks.stream().filter(key -> key.epoch() <= lastUnreadEpoch).forEach(unreadKeys::add);
         Map<ChunkKey, InspectedSlot> inspected = readSlotsAboveEnds(slots, ends, unreadKeys);
         Map<SystemChunkKey, LossProof> proofsByEnd = new HashMap<>();
         inspected.forEach((key, slot) -> LossProof.find(slot.end(), (SystemChunkKey) key, slot.content())
@@ -118,11 +98,6 @@ final class SlotInspector {
             }
         }
         return result;
-    }
-
-    /** Returns whether an inspected slot is of a restored epoch. The takeover that accepts a restore always marks some. */
-    boolean hasFoundRestore() {
-        return foundRestore;
     }
 
     private boolean isRepaired(LossProof proof) {
@@ -158,11 +133,9 @@ final class SlotInspector {
         List<SystemChunkKey> ends = endsByEpoch.getIfPresent(epoch);
         if (ends == null && store.buckets().isReachable(store.locateEpochRecord(epoch + 1))) {
             // Without an intact record the end is unknown, so no slot can prove a loss.
-            Optional<SupersededEpoch> superseded = SupersededEpoch.read(store, epoch);
-            if (superseded.filter(found -> found.successor().isSkipped()).isPresent()) {
-                foundRestore = true;
-            }
-            ends = superseded.map(SupersededEpoch::listSealedEnds).orElse(List.of());
+            ends = SupersededEpoch.read(store, epoch)
+                    .map(SupersededEpoch::listSealedEnds)
+                    .orElse(List.of());
             endsByEpoch.put(epoch, ends);
         }
         return Optional.ofNullable(ends);

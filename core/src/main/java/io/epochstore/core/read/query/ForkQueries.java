@@ -15,7 +15,7 @@ record ForkQueries(Snapshot snapshot, Lineage lineage, NameScope scope) {
     ContainerException explainAbsence(long publicId) {
         Optional<Lineage.Fork> fork = lineage.findFork(publicId, snapshot.tables());
         if (fork.isEmpty()) {
-            return lineage.isAllocated(publicId, snapshot.loadCounters().nextSerial())
+            return lineage.isIssued(publicId, snapshot.loadCounters().nextSerial(), snapshot.tables())
                             && lineage.toStoredId(publicId) != Lineage.NO_SEGMENT_ID
                     ? new ContainerException(ErrorCode.SEGMENT_NOT_FOUND, "segment " + publicId + " does not exist")
                     : newDivergence(publicId, "the restored data has no such segment", 0, 0);

@@ -8,6 +8,7 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
@@ -65,6 +66,12 @@ public final class StoredSegment {
 
     public SegmentInfo getSegment() {
         return segment;
+    }
+
+    /** Returns the id that clients use, whereas {@link #getSegment} has the stored one. */
+    public long findPublicId() {
+        return inspector.runQuery(
+                version -> Lineage.load(version.journal(), version.metadata()).toPublicId(segment.segmentId()));
     }
 
     /** Returns the number of bytes that the latest export has written. Thread-safe; does not block. */
