@@ -72,7 +72,7 @@ public final class CommitTimeImport {
         extent.timeIndex().samples().forEach(sample -> storedTimes.put(sample.endOffset(), sample.timeMillis()));
         Range<Long> importedOffsets = Range.openClosed(startOffset, timesByOffset.lastKey());
         SortedSet<Long> offsets = new TreeSet<>(storedTimes.keySet());
-        offsets.removeIf(importedOffsets::contains);
+        offsets.removeIf(importedOffsets);
         offsets.addAll(timesByOffset
                 .subMap(extent.startOffset(), false, extent.getEndOffset(), false)
                 .keySet());

@@ -1,0 +1,68 @@
+package io.epochstore.backup.repository;
+
+import io.epochstore.core.format.layout.BinaryReader;
+import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
+import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.metadata.PinnedVersion;
+import io.epochstore.objectstore.InMemoryObjectStore;
+import io.epochstore.simulator.Simulation;
+import io.netty.buffer.Unpooled;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** The bodies and keys that {@code docs/formats/backup.md} specifies. */
+class RepositoryFormatTest {
+    private static final int CONTAINER_ID = 7;
+
+    @Test
+    void catalogHasItsGoldenBytes() {
+        var backup = new Backup(2, 5, 4, 16, 17, List.of(3), 18, 19, 1);
+        var catalog = new Catalog(9, List.of(backup), List.of(), List.of(1, 8));
+
+        verifyBody(
+                catalog,
+                catalog::writeTo,
+                reader -> Catalog.readFrom(reader, 9),
+                "01 18 02 05 04 0000000000000010 0000000000000011 0103 12 13 01" + "00" + "02 01 08");
+    }
+
+    @Test
+    void manifestHasItsGoldenBytes() {
+        var table = new TableChunkDescriptor(new TableKey(CONTAINER_ID, 3, 4), 1, 100, 20, new byte[] {1}, new byte[] {10});
+        var manifest = new Manifest(CONTAINER_ID, 2, 1, new PinnedVersion(3, 9, List.of(table)), List.of(new PackKey(CONTAINER_ID, 3, 6)));
+
+        verifyBody(manifest, manifest::writeTo, reader -> Manifest.readFrom(reader, CONTAINER_ID), "02 01 03 09 01 060304 01 64 14 0101 010a 01 050306");
+    }
+
+    @Test
+    void objectsHaveTheirGoldenKeys() {
+        new Simulation(0).run(environment -> {
+            var bucket = new InMemoryObjectStore(() -> 0);
+            Repository repository = Repository.openOrCreate(bucket, new ClusterRecord(new UUID(1, 2), 8, List.of("bucket")), environment, () -> {});
+            var _ = repository.updateCatalog(catalog -> Optional.of(catalog.addAttempt()));
+            repository.createManifest(1, new Manifest(CONTAINER_ID, 2, 1, new PinnedVersion(3, 9, List.of()), List.of()));
+            repository.openChunks(2).create("c7/E3/pack/O6", Unpooled.wrappedBuffer(new byte[1]));
+            repository.openDamagedChunks(2).create("c7/E3/pack/O7.b4", Unpooled.wrappedBuffer(new byte[1]));
+
+            assertThat(bucket.getObjects().keySet())
+                    .containsExactly("catalog/V1", "chunks/G2/b0/c7/E3/pack/O6", "chunks/G2/damaged/b4/c7/E3/pack/O7.b4", "manifests/A1/c7", "repository");
+        });
+    }
+
+    private static <T> void verifyBody(T expected, Consumer<BinaryWriter> write, Function<BinaryReader, T> read, String goldenHex) {
+        byte[] golden = HexFormat.of().parseHex(goldenHex.replace(" ", ""));
+        var writer = new BinaryWriter();
+        write.accept(writer);
+        assertThat(writer.toByteArray()).inHexadecimal().isEqualTo(golden);
+        assertThat(read.apply(new BinaryReader("golden", golden))).isEqualTo(expected);
+    }
+}

@@ -1,0 +1,63 @@
+# Pins and backups
+
+## Problem
+
+A copy of a running store by another tool spans versions while the collector runs. It can lack appends that were acknowledged before it began, and
+[no check of the copy can show that](bug-restore-discards-epoch-silently.md). That proof covers only a copier that does not coordinate with the owners.
+
+## Pins
+
+A pin is a table row. It selects a version, all earlier epochs, or listed keys. The quarantine is pin 0, whose keys stay in table 12, so no store is migrated.
+
+| What the collector does with a pinned mark | Cost | Chosen |
+|---|---|---|
+| Skips it in the queue | Each pass rereads every pinned mark. `container collect` never ends, and the backlog's age alerts. The bytes of a pin need a scan | No |
+| Moves it under the pin, and back after the release | Two more row changes for each chunk, once. The pin's row counts its bytes | Yes |
+
+The first option was the design's. It was rejected from the code, without a measurement. A released mark returns to the queue and not to a DELETE, because another pin may select it
+(`UNSAFE_RELEASE_DELETES_KEYS`). A listed key that was never marked is left to the audit, since it may be referenced (`UNSAFE_RELEASE_MARKS_ALL_KEYS`).
+
+An unreadable pinned version counts as referencing every key. Otherwise it would block the pass that ends its pin.
+
+The default timeout is 15 minutes, not the design's hour. A container permits 64 pins, and a job that is killed every minute must not exhaust them.
+
+## One catalog instead of a sequence for each container
+
+The design gave each container its own sequence of manifests, and a backup named one of each. That needs a second compare-and-set anyway: a prune can drop a manifest after an
+attempt has published it and before its backup names it. One sequence of catalogs makes every change serializable, and the model of one container is then exact.
+The cost is that one unavailable container fails the whole backup. The others keep their uploads for the next attempt.
+
+After a conflict the attempt starts again with new pins. Merging the two backups by version would also be safe, but needs a second rule for little gain.
+
+## What a prune may delete
+
+- **Dropped backups.** The backups that reference a chunk are consecutive, so a diff with the next backup and a lookup in the previous retained one decide. No listing is needed.
+- **Uploads of interrupted attempts.** The design deleted keys that the latest manifest proves "allocated, without reference or intent". No version proves that for its own epoch: a key is allocated
+  before its intent commits, so a higher key can commit first. The catalog instead registers each attempt between its pins and its first upload. The sweep lists, then reads the catalog, and deletes only if the latest
+  backup began after every registered attempt.
+
+## Histories
+
+A cluster that was restored from an old backup references chunks again that later backups have dropped, and a paused prune may still delete them (`MUTANT_RESTORED_HISTORY_SHARES_CHUNKS`).
+A container whose history has changed therefore starts a *generation*, which is a new directory, and is copied in full. Storing only the revived keys elsewhere would save that copy, but needs their list in every manifest.
+
+Wrong guesses:
+
+- A new generation was first the previous one plus 1. The sweep then had to spare all higher generations, and seed 7 of the simulation leaked the uploads of an abandoned one. It is now the id of the base backup, which no later attempt chooses.
+- The distance between epochs seemed to identify a history. Two restores of one backup can be closer than that distance, so the manifest stores the first epoch from the lineage.
+- The table reader seemed to repeat a 404. It leaves that to its caller, and one wrong response failed a backup (seed 12).
+
+## Restore
+
+The containers are reserved before the cluster record exists, and committed after the last copy. That needs no new check in nodes. A second restore that was paused before its reservation could
+end the history of a cluster that already serves, so it continues whatever state it finds there.
+
+A restore pauses retention. An operator who restores after a wrong policy would otherwise lose the same bytes within seconds.
+
+`restore --segment` appends, because checksums bind a chunk to its key and segment id. Only the start offset needed a log operation. Carrying commit times in the log would have changed the
+checkpoint, lookups and repair. One transaction rewrites the time indexes afterwards instead. Setting the retention policy ends the import, which refuses delayed requests without new state.
+
+## Not built
+
+- The cursor of the first copy. The first backup holds one pin for each container until that container is copied.
+- A late duplicate of the DELETE with which `backup verify --store` replaces a corrupt chunk can remove the new copy. The next verification finds that.
