@@ -1,5 +1,7 @@
 package io.epochstore.backup.repository;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.ClusterRecord;
@@ -17,7 +19,6 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The bodies and keys that {@code docs/formats/backup.md} specifies. */
 class RepositoryFormatTest {
@@ -37,28 +38,42 @@ class RepositoryFormatTest {
 
     @Test
     void manifestHasItsGoldenBytes() {
-        var table = new TableChunkDescriptor(new TableKey(CONTAINER_ID, 3, 4), 1, 100, 20, new byte[] {1}, new byte[] {10});
-        var manifest = new Manifest(CONTAINER_ID, 2, 1, new PinnedVersion(3, 9, List.of(table)), List.of(new PackKey(CONTAINER_ID, 3, 6)));
+        var table =
+                new TableChunkDescriptor(new TableKey(CONTAINER_ID, 3, 4), 1, 100, 20, new byte[] {1}, new byte[] {10});
+        var manifest = new Manifest(
+                CONTAINER_ID, 2, 1, new PinnedVersion(3, 9, List.of(table)), List.of(new PackKey(CONTAINER_ID, 3, 6)));
 
-        verifyBody(manifest, manifest::writeTo, reader -> Manifest.readFrom(reader, CONTAINER_ID), "02 01 03 09 01 060304 01 64 14 0101 010a 01 050306");
+        verifyBody(
+                manifest,
+                manifest::writeTo,
+                reader -> Manifest.readFrom(reader, CONTAINER_ID),
+                "02 01 03 09 01 060304 01 64 14 0101 010a 01 050306");
     }
 
     @Test
     void objectsHaveTheirGoldenKeys() {
         new Simulation(0).run(environment -> {
             var bucket = new InMemoryObjectStore(() -> 0);
-            Repository repository = Repository.openOrCreate(bucket, new ClusterRecord(new UUID(1, 2), 8, List.of("bucket")), environment, () -> {});
+            Repository repository = Repository.openOrCreate(
+                    bucket, new ClusterRecord(new UUID(1, 2), 8, List.of("bucket")), environment, () -> {});
             var _ = repository.updateCatalog(catalog -> Optional.of(catalog.addAttempt()));
-            repository.createManifest(1, new Manifest(CONTAINER_ID, 2, 1, new PinnedVersion(3, 9, List.of()), List.of()));
+            repository.createManifest(
+                    1, new Manifest(CONTAINER_ID, 2, 1, new PinnedVersion(3, 9, List.of()), List.of()));
             repository.openChunks(2).create("c7/E3/pack/O6", Unpooled.wrappedBuffer(new byte[1]));
             repository.openDamagedChunks(2).create("c7/E3/pack/O7.b4", Unpooled.wrappedBuffer(new byte[1]));
 
             assertThat(bucket.getObjects().keySet())
-                    .containsExactly("catalog/V1", "chunks/G2/b0/c7/E3/pack/O6", "chunks/G2/damaged/b4/c7/E3/pack/O7.b4", "manifests/A1/c7", "repository");
+                    .containsExactly(
+                            "catalog/V1",
+                            "chunks/G2/b0/c7/E3/pack/O6",
+                            "chunks/G2/damaged/b4/c7/E3/pack/O7.b4",
+                            "manifests/A1/c7",
+                            "repository");
         });
     }
 
-    private static <T> void verifyBody(T expected, Consumer<BinaryWriter> write, Function<BinaryReader, T> read, String goldenHex) {
+    private static <T> void verifyBody(
+            T expected, Consumer<BinaryWriter> write, Function<BinaryReader, T> read, String goldenHex) {
         byte[] golden = HexFormat.of().parseHex(goldenHex.replace(" ", ""));
         var writer = new BinaryWriter();
         write.accept(writer);

@@ -62,7 +62,7 @@ public record ContainerStatus(
             long oldestPackAgeMillis,
             GcStatus gc) {
         public static final Backlog NONE =
-                new Backlog(0, 0, 0, 0, 0, 0, 0, new GcStatus(0, 0, 0, 0, 0, false, false, AuditStatus.NONE));
+                new Backlog(0, 0, 0, 0, 0, 0, 0, new GcStatus(0, 0, 0, 0, 0, 0, false, false, AuditStatus.NONE));
     }
 
     /**

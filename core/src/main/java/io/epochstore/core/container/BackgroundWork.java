@@ -130,6 +130,7 @@ final class BackgroundWork {
                 garbage.chunkCount() == 0 ? 0 : getAgeMillis(garbage.oldestMarkTimeMillis()),
                 collector.getCollectedCount(),
                 compactor.getBacklog().unreferencedBytes(),
+                garbage.pinnedBytes(),
                 marker.hasPendingMarks(),
                 retention.isPaused(),
                 auditor.getStatus());

@@ -52,6 +52,8 @@ class PinTest {
                     .singleElement()
                     .satisfies(pin -> assertThat(pin.retainedBytes()).isGreaterThanOrEqualTo(packBytes));
 
+            assertThat(container.getStatus().backlog().gc().pinnedBytes()).isGreaterThanOrEqualTo(packBytes);
+
             cluster.await(container.getPins().releasePin(PIN_ID));
             cluster.await(container.collectNow());
 

@@ -203,6 +203,10 @@ final class StateMetrics {
                     "garbage.age.seconds",
                     "The age of the oldest mark",
                     () -> getGcStatus().oldestGarbageAgeMillis() / 1e3);
+            addGauge(
+                    "pinned.bytes",
+                    "The size of the chunks that only pins keep",
+                    () -> getGcStatus().pinnedBytes());
             addCounter("collected.chunks", "Deleted chunks", () -> getGcStatus().collectedChunks());
             addGauge(
                     "retention.paused",

@@ -101,7 +101,6 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
         return parse(clusterId, key.format(), bytes).kind == ObjectKind.SEAL;
     }
 
-    /** A slot is named without its bucket, so that all its copies have the same bytes. */
     /** Returns the format version of the envelope {@code bytes}. */
     public static int readVersion(ChunkKey key, byte[] bytes) {
         BinaryReader reader = BinaryReader.verifyChecksum(key.format(), bytes, 0, readLength(key.format(), bytes));
@@ -109,6 +108,7 @@ public record Envelope(ObjectKind kind, UUID clusterId, BinaryReader body) {
         return reader.readVarInt();
     }
 
+    /** A slot is named without its bucket, so that all its copies have the same bytes. */
     private static String formatName(ChunkKey key) {
         return (key instanceof LogKey || key instanceof JournalKey ? key.inBucket(ChunkKey.HASHED) : key).format();
     }

@@ -82,7 +82,7 @@ public final class KeyClassifier {
             return KeyStatus.MARKED;
         }
         if (isPinned(key)) {
-            return KeyStatus.QUARANTINED;
+            return KeyStatus.PINNED;
         }
         return key instanceof LogKey copy && mayBeSealOfLostRecord(copy) ? KeyStatus.PERMANENT : KeyStatus.UNREFERENCED;
     }

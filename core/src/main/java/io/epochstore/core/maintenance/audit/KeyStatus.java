@@ -11,7 +11,7 @@ public enum KeyStatus {
     /** Unreferenced, and marked by the journal. */
     MARKED,
     /** Unreferenced, and kept by a pin. */
-    QUARANTINED,
+    PINNED,
     /** No version can reference it again. It is an orphan, unless a row of the garbage queue marks it. */
     UNREFERENCED,
     /** Of an epoch after the version's, which knows nothing about it. */

@@ -4,11 +4,12 @@ import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.GarbageRow;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.write.checkpoint.DurableVersion;
 
-/** The totals of the marks in the journal and the tables. {@code oldestMarkTimeMillis} is meaningless without chunks. */
-public record GarbageBacklog(long chunkCount, long sizeBytes, long oldestMarkTimeMillis) {
-    static final GarbageBacklog EMPTY = new GarbageBacklog(0, 0, Long.MAX_VALUE);
+/** The totals of the marks in the journal and the tables. {@code oldestMarkTimeMillis} is meaningless without chunks. {@code pinnedBytes} counts the marks that have moved under pins. */
+public record GarbageBacklog(long chunkCount, long sizeBytes, long oldestMarkTimeMillis, long pinnedBytes) {
+    static final GarbageBacklog EMPTY = new GarbageBacklog(0, 0, Long.MAX_VALUE, 0);
 
     /** Computes the totals from a constant number of rows. Blocks. */
     static GarbageBacklog measureBacklog(DurableVersion version) {
@@ -22,6 +23,10 @@ public record GarbageBacklog(long chunkCount, long sizeBytes, long oldestMarkTim
             sizeBytes += range.sizeBytes();
             oldestMillis = Math.min(oldestMillis, range.markTimeMillis());
         }
-        return new GarbageBacklog(chunkCount, sizeBytes, oldestMillis);
+        return new GarbageBacklog(
+                chunkCount,
+                sizeBytes,
+                oldestMillis,
+                rows.scanPins().mapToLong(PinRow::retainedBytes).sum());
     }
 }
