@@ -160,7 +160,11 @@ final class LiveMembers {
         if (getEntry(member).getDraining()) {
             return HealthPolicy.Status.DRAINING;
         }
-        if (!cluster.getHealth(member).isAlive()) {
+        // The probes of a member that has just returned still describe its failure.
+        boolean returning = !getHealth(member).isExcluded()
+                && getState(member).isInBackoff(member, cluster.nowNanos())
+                && !cluster.view().hasContainers(member);
+        if (returning || !cluster.getHealth(member).isAlive()) {
             return HealthPolicy.Status.UNKNOWN;
         }
         return getAvailabilityIfIncluded(member).isDestination()

@@ -27,7 +27,7 @@ public final class HealthPolicy {
         ACCEPTING,
         /** It is no destination now, for a reason other than its exclusion. */
         UNAVAILABLE,
-        /** It has no heartbeat, so its health stays as it is. */
+        /** It has no current probe results, so its health stays as it is. */
         UNKNOWN,
         DRAINING
     }

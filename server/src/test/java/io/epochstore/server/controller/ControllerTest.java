@@ -122,6 +122,18 @@ class ControllerTest extends ControllerFixture {
         assertMemberTwoReturnsGradually();
     }
 
+    @Test
+    void probesFromBeforeAReturnCauseNoExclusion() {
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        runForSeconds(30);
+        failures.clear();
+        probeMillis.put(2L, ProbeResult.Kind.PEER, 10_000L);
+        runForSeconds(3);
+
+        probeMillis.clear();
+        assertMemberTwoReturnsGradually();
+    }
+
     private void assertMemberTwoReturnsGradually() {
         runForSeconds(10);
         assertThat(countContainers(2)).isBetween(1L, 2L);

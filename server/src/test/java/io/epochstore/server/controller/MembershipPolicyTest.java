@@ -57,7 +57,7 @@ class MembershipPolicyTest extends ControllerFixture {
     }
 
     @Test
-    void resumedMemberReceivesNoContainerUntilProbationEnds() {
+    void resumedMemberReceivesNoContainerUntilBackoffEnds() {
         failures.put(2L, PeerHealth.Missing.SILENT);
         runForSeconds(30);
         failures.remove(2L);
@@ -143,7 +143,7 @@ class MembershipPolicyTest extends ControllerFixture {
     }
 
     @Test
-    void secondCrashPutsNodeOnProbation() {
+    void secondCrashStartsBackoff() {
         crashAndRestart(2, 4, "node-2");
         assertThat(countContainers(4)).isPositive();
 

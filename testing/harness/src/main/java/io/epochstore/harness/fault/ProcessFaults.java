@@ -130,10 +130,12 @@ final class ProcessFaults {
     }
 
     private void isolateFromAll(Fault fault, LocalNode node) throws InterruptedException {
-        try (var _ = startFault(fault, node);
-                var _ = dropStoreRequests(node)) {
+        try (var _ = startFault(fault, node)) {
+            // The proxies come first, since each emulator takes a request.
             node.isolateFromPeersAndClients();
-            context.sleepForDuration(fault);
+            try (var _ = dropStoreRequests(node)) {
+                context.sleepForDuration(fault);
+            }
             node.reconnectToPeersAndClients();
         }
     }
