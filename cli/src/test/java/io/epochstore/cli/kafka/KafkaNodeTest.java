@@ -1,5 +1,8 @@
 package io.epochstore.cli.kafka;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import static io.epochstore.cli.kafka.KafkaClients.createRecord;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static io.epochstore.cli.kafka.RawKafkaConnection.createBatch;
@@ -91,6 +94,25 @@ class KafkaNodeTest {
                 assertThat(connection.receiveProduceResult()).isEqualTo(Integer.toString(sequence));
             }
             assertThat(stopwatch.elapsed()).isLessThan(COMMIT_INTERVAL.multipliedBy(25));
+        }
+    }
+
+    /** kcat asks for each partition's offset in a request of its own, and each answer waits for the next commit. */
+    @Test
+    void lookupsOfOneConnectionOverlap() throws Exception {
+        List<TopicPartition> partitions = clients.createTopic("wide", 300, Map.of());
+        try (var producer = clients.createProducer(Map.of());
+                ScheduledExecutorService sender = Executors.newSingleThreadScheduledExecutor()) {
+            List<TopicPartition> busyPartitions = clients.createTopic("busy", 16, Map.of());
+            var _ = sender.scheduleWithFixedDelay(
+                    () -> busyPartitions.forEach(partition -> {
+                        var _ = producer.send(createRecord(partition, "value"));
+                    }),
+                    0, 20, TimeUnit.MILLISECONDS);
+            Stopwatch stopwatch = Stopwatch.createStarted();
+
+            assertThat(clients.runKcat(List.of(), "-C", "-e", "-t", partitions.getFirst().topic())).isEmpty();
+            assertThat(stopwatch.elapsed()).isLessThan(COMMIT_INTERVAL.multipliedBy(partitions.size() / 3));
         }
     }
 

@@ -53,8 +53,13 @@ public record BrokerContext(
 
     /** Runs the blocking {@code function} for the items of a request in parallel. */
     <T, R> List<R> mapInParallel(Request request, Collection<T> items, Function<T, R> function) {
-        request.chargeHeap((long) Math.min(items.size(), MAX_CONCURRENT_ITEMS) * Request.TASK_BYTES);
-        return Parallel.map(environment.scheduler(), "kafka-item", MAX_CONCURRENT_ITEMS, List.copyOf(items), function);
+        return mapInParallel(request, MAX_CONCURRENT_ITEMS, items, function);
+    }
+
+    /** A single item runs on the calling task. */
+    <T, R> List<R> mapInParallel(Request request, int maxConcurrency, Collection<T> items, Function<T, R> function) {
+        request.chargeHeap(items.size() <= 1 ? 0 : (long) Math.min(items.size(), maxConcurrency) * Request.TASK_BYTES);
+        return Parallel.map(environment.scheduler(), "kafka-item", maxConcurrency, List.copyOf(items), function);
     }
 
     PartitionReader openReader(Request request, Partition partition, Deadline deadline) {

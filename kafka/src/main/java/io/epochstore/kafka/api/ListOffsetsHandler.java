@@ -22,6 +22,9 @@ record ListOffsetsHandler(BrokerContext context) {
     private static final long EARLIEST = -2;
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
+    /** Most lookups only wait for a proof of ownership, which concurrent ones share. */
+    private static final int MAX_CONCURRENT_LOOKUPS = 256;
+
     private record Item(String topicName, ListOffsetsPartition query, ListOffsetsPartitionResponse answer) {}
 
     ListOffsetsResponseData handleRequest(Request request) {
@@ -48,7 +51,7 @@ record ListOffsetsHandler(BrokerContext context) {
             }
         }
         Deadline deadline = BrokerContext.createDeadline(TIMEOUT);
-        context.mapInParallel(request, items, item -> {
+        context.mapInParallel(request, MAX_CONCURRENT_LOOKUPS, items, item -> {
             try {
                 Partition partition =
                         resolver.getPartition(item.topicName(), item.query().partitionIndex());

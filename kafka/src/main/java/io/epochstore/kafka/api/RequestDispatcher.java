@@ -1,5 +1,6 @@
 package io.epochstore.kafka.api;
 
+import java.util.function.Function;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.kafka.wire.RequestHandler;
 import io.micrometer.core.instrument.Counter;
@@ -8,7 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiMessage;
 
-/** Passes each request to its handler. Only produce requests overlap with the later ones of their connection. Thread-safe. */
+/** Passes each request to its handler. Produce requests and lookups overlap with the later requests of their connection. Thread-safe. */
 public record RequestDispatcher(BrokerContext context, MeterRegistry registry) implements RequestHandler {
     @Override
     public CompletableFuture<Optional<ApiMessage>> handleRequest(Request request) {
@@ -20,8 +21,8 @@ public record RequestDispatcher(BrokerContext context, MeterRegistry registry) i
         return switch (request.getApi()) {
             case PRODUCE -> new ProduceHandler(context).handleRequest(request);
             case FETCH -> toResult(new FetchOperation(context, request).run());
-            case LIST_OFFSETS -> toResult(new ListOffsetsHandler(context).handleRequest(request));
-            case METADATA -> toResult(new MetadataHandler(context).describeTopics(request));
+            case LIST_OFFSETS -> startLookup(request, new ListOffsetsHandler(context)::handleRequest);
+            case METADATA -> startLookup(request, new MetadataHandler(context)::describeTopics);
             case DESCRIBE_CLUSTER -> toResult(new MetadataHandler(context).describeCluster(request));
             case FIND_COORDINATOR -> toResult(new CoordinatorHandler(context).findCoordinator(request));
             case INIT_PRODUCER_ID -> toResult(new CoordinatorHandler(context).initProducerId(request));
@@ -33,6 +34,18 @@ public record RequestDispatcher(BrokerContext context, MeterRegistry registry) i
             case API_VERSIONS, SASL_HANDSHAKE, SASL_AUTHENTICATE ->
                 throw new IllegalArgumentException(request.getApi() + " is answered by its connection");
         };
+    }
+
+    /** A lookup takes a round trip to the store, and librdkafka sends one for each partition. */
+    private CompletableFuture<Optional<ApiMessage>> startLookup(Request request, Function<Request, ApiMessage> handler) {
+        request.retainFrame();
+        return context.environment().scheduler().fork("kafka-lookup", () -> {
+            try {
+                return Optional.of(handler.apply(request));
+            } finally {
+                request.releaseFrame();
+            }
+        });
     }
 
     private static CompletableFuture<Optional<ApiMessage>> toResult(ApiMessage response) {

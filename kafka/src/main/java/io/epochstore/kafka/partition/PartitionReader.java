@@ -45,7 +45,7 @@ public record PartitionReader(
      * @param mayExceedLimit whether to return a first batch that is larger than {@code maxBytes}, instead of none
      */
     public ByteBuf readBatches(Partition.State state, long offset, int maxBytes, boolean mayExceedLimit) {
-        long position = partition.findCachedPosition(offset).orElseGet(() -> locateOffset(offset));
+        long position = partition.findCachedPosition(offset).orElseGet(() -> locateOffset(state, offset));
         long remainingBytes = state.tail().endPosition() - position;
         try {
             ByteBuf batches =
@@ -64,7 +64,7 @@ public record PartitionReader(
 
     /** Returns the offset of the first retained record, or the end offset if there is none. */
     public long findStartOffset() {
-        return retryAfterTruncation(state -> {
+        return retryAfterTruncation(await(partition.readState()), state -> {
             if (state.startPosition() == 0) {
                 return 0L;
             }
@@ -76,7 +76,7 @@ public record PartitionReader(
 
     /** Returns the first retained record whose timestamp is at least {@code timestamp}, which is not negative. */
     public Optional<TimestampedOffset> findOffsetByTime(long timestamp) {
-        return retryAfterTruncation(state -> timestamp > state.tail().maxTimestamp()
+        return retryAfterTruncation(await(partition.readState()), state -> timestamp > state.tail().maxTimestamp()
                 ? Optional.empty()
                 : searchFromIndex(
                                 state,
@@ -93,8 +93,8 @@ public record PartitionReader(
         return Futures.getCompleted(future);
     }
 
-    private long locateOffset(long offset) {
-        return retryAfterTruncation(state -> searchFromIndex(
+    private long locateOffset(Partition.State knownState, long offset) {
+ return retryAfterTruncation(knownState, state -> searchFromIndex(
                         state, PartitionTail.OFFSET_NAMESPACE, offset, batch -> batch.getEndOffset() > offset)
                 .filter(location -> location.baseOffset() <= offset)
                 .orElseThrow(() -> newTruncated(offset))
@@ -102,10 +102,10 @@ public record PartitionReader(
     }
 
     /** Retention can pass the position at which a search starts, although not its result. */
-    private <T> T retryAfterTruncation(Function<Partition.State, T> search) {
-        while (true) {
+    private <T> T retryAfterTruncation(Partition.State firstState, Function<Partition.State, T> search) {
+        for (Partition.State state = firstState; ; state = await(partition.readState())) {
             try {
-                return search.apply(await(partition.readState()));
+                return search.apply(state);
             } catch (ContainerException failure) {
                 if (failure.getCode() != ErrorCode.OFFSET_TRUNCATED) {
                     throw failure;

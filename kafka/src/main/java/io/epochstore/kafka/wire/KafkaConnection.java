@@ -51,7 +51,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaConnection.class);
     private static final LogRateLimiter LOG_LIMITER = new LogRateLimiter(System::nanoTime);
 
-    private static final int MAX_UNANSWERED_REQUESTS = 64;
+    private static final int MAX_UNANSWERED_REQUESTS = 256;
     private static final int CONNECTION_STATE_BYTES = 4 << 10;
     private static final int MAX_SOCKET_READ_BYTES = 256 << 10;
     private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(10);
