@@ -1,5 +1,9 @@
 package io.epochstore.core.format;
 
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.AttributeKey;
+import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.api.AttributeValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -112,10 +116,13 @@ record SampleObjects(long base) {
                         new LogOperation.AppendData(
                                 SEGMENT_ID, WRITER_ID, base, base + 2, base + 1, base + 3, PAYLOAD.length(), crc32c),
                         new LogOperation.RemoveWriter(SEGMENT_ID, WRITER_ID),
+                        new LogOperation.PutAttribute(SEGMENT_ID, getAttribute()),
+                        new LogOperation.DeleteAttributes(SEGMENT_ID, new AttributeRange(base, -base, base + 1)),
                         new LogOperation.SetRetention(SEGMENT_ID, new RetentionPolicy(base + 2, base + 3)),
                         new LogOperation.TruncateSegment(SEGMENT_ID, base + 4),
                         new LogOperation.SealSegment(SEGMENT_ID),
                         new LogOperation.DeleteSegment(SEGMENT_ID, NAME))
+                .filter(operation -> formatVersion > 5 || !(operation instanceof LogOperation.AttributeOperation))
                 .filter(operation -> formatVersion > 1 || !(operation instanceof LogOperation.RemoveWriter))
                 .toList();
     }
@@ -271,6 +278,7 @@ record SampleObjects(long base) {
         rows.putProgress(new SegmentProgressRow(SEGMENT_ID, base));
         rows.putPendingMark(SEGMENT_ID);
         rows.putWriter(getWriter(Format.VERSION));
+        rows.getAttributes().putAttribute(SEGMENT_ID, getAttribute());
         rows.putPack(getPack());
         rows.addGarbage(getGarbage().key(), getGarbage().sizeBytes(), TIME_MILLIS);
         rows.putExtent(getExtent());
@@ -305,7 +313,19 @@ record SampleObjects(long base) {
                 : new BinaryWriter()
                         .writeByte(12)
                         .writeRawBytes(getTableKey().format().getBytes(UTF_8));
+        if (formatVersion > 5) {
+            lastKey = new BinaryWriter()
+                    .writeByte(17)
+                    .writeLong(SEGMENT_ID)
+                    .writeLong(getAttribute().expiryOffset())
+                    .writeLong(getAttribute().key().namespace())
+                    .writeLong(getAttribute().key().index() ^ Long.MAX_VALUE);
+        }
         return new TableChunkDescriptor(
                 getTableKey(), 0, sizeBytes, indexSizeBytes, new byte[0], lastKey.toByteArray());
+    }
+
+    Attribute getAttribute() {
+        return new Attribute(new AttributeKey(base, -base - 1), AttributeValue.ofLongs(base + 2), base + 3);
     }
 }
