@@ -123,6 +123,34 @@ class CommandEndToEndTest {
     }
 
     @Test
+    void readsAnIntervalOfEventTimes() throws Exception {
+        for (String year : List.of("2019", "2020", "2021")) {
+            runMain(
+                    year.getBytes(UTF_8),
+                    "segment",
+                    "append",
+                    name,
+                    "--event-time",
+                    year + "-06-01T00:00Z",
+                    "--server",
+                    getOwnerAddress());
+        }
+
+        assertThat(runCommand("segment", "read", name, "--since", "2020-06-01T00:00Z", "--until", "2021-06-01T00:00Z")
+                        .getText())
+                .isEqualTo("2020");
+        assertThat(runCommand("segment", "read", name, "--since", "2020-01-01T00:00Z", "--event-time")
+                        .getText())
+                .isEqualTo("20202021");
+        assertThat(runCommand("segment", "read", name, "--until", "2020-01-01T00:00Z")
+                        .getText())
+                .isEqualTo("01234567892019");
+        assertThat(runCommand("segment", "read", name, "--offset", "12", "--until", "2019-01-01T00:00Z")
+                        .getText())
+                .isEmpty();
+    }
+
+    @Test
     void readWithoutAnOffsetSkipsBytesThatAreTruncatedAfterItsLookup() throws Exception {
         long segmentId = cluster.client().getSegmentInfo(name).join().segmentId();
         try (var interceptor = new InterceptingNode(

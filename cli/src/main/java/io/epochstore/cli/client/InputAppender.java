@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.epochstore.client.AppendOptions;
 import io.epochstore.client.AppendResult;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.EpochstoreException;
@@ -17,6 +18,7 @@ import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,7 @@ final class InputAppender {
 
     private final EpochstoreClient client;
     private final boolean interleavingAllowed;
+    private final @Nullable Instant eventTime;
     private final AtomicLong acknowledgedBytes = new AtomicLong();
     private final AtomicLong firstOffset = new AtomicLong(Long.MAX_VALUE);
     private final Queue<ByteString> unacknowledgedPayloads = new ConcurrentLinkedQueue<>();
@@ -55,8 +58,10 @@ final class InputAppender {
 
     private CompletableFuture<?> lastCallback = CompletableFuture.completedFuture(null);
 
-    /** If {@code expectedOffset} is set, the input must be stored contiguously from that offset. */
-    InputAppender(EpochstoreClient client, SegmentInfo segment, @Nullable Long expectedOffset) {
+    /** If {@code expectedOffset} is set, the input must be stored contiguously from that offset. Each append gets {@code eventTime}. */
+    InputAppender(
+            EpochstoreClient client, SegmentInfo segment, @Nullable Long expectedOffset, @Nullable Instant eventTime) {
+        this.eventTime = eventTime;
         this.client = client;
         this.interleavingAllowed = expectedOffset == null;
         this.nextOffset = requireNonNullElse(expectedOffset, segment.length());
@@ -134,13 +139,15 @@ final class InputAppender {
     }
 
     private void sendAppend(ByteString payload) {
-        CompletableFuture<AppendResult> append;
-        if (nextOffset == null) {
-            append = writer.append(payload);
-        } else {
-            append = writer.appendAt(nextOffset, payload);
+        var options = new AppendOptions();
+        if (eventTime != null) {
+            options.setEventTime(eventTime);
+        }
+        if (nextOffset != null) {
+            options.setExpectedOffset(nextOffset);
             nextOffset += payload.size();
         }
+        CompletableFuture<AppendResult> append = writer.append(payload, options);
         CompletableFuture<Throwable> firstFailure = writerFailure;
         // A failed writer returns a failed future at once, which must not overtake the results of earlier appends.
         lastCallback = lastCallback.thenCompose(_ -> append.handle((result, failure) -> {

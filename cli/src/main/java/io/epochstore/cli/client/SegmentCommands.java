@@ -11,6 +11,7 @@ import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.cli.output.StandardOutput;
 import io.epochstore.cli.store.ChunksCommand;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.OffsetRange;
 import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
@@ -80,6 +81,13 @@ public final class SegmentCommands {
                             description =
                                     "Verify that the segment holds a prefix of the input from --expected-offset or 0, and append the rest.")
                     boolean resume,
+            @Option(
+                            names = "--event-time",
+                            paramLabel = "TIME",
+                            converter = StartOptions.TimeConverter.class,
+                            description = "The time of the input, for 'read --since' and '--until'.")
+                    @Nullable
+                    Instant eventTime,
             @Mixin ConnectionOptions connection,
             @Mixin ResultPrinter printer)
             throws IOException {
@@ -95,7 +103,8 @@ public final class SegmentCommands {
             if (resume) {
                 StoredPrefix.verifyAndSkip(client, segment, requireNonNullElse(expectedOffset, 0L), input);
             }
-            var appender = new InputAppender(client, segment, resume ? Long.valueOf(segment.length()) : expectedOffset);
+            var appender = new InputAppender(
+                    client, segment, resume ? Long.valueOf(segment.length()) : expectedOffset, eventTime);
             InputAppender.Summary summary;
             try (var _ = new ProgressReporter(command, appender::formatProgress)) {
                 summary = atomic ? appender.appendAtomically(input) : appender.appendStream(input);
@@ -120,14 +129,27 @@ public final class SegmentCommands {
                             description = "Read at most this many bytes.")
                     @Nullable
                     Long maxLength,
+            @Option(
+                            names = "--until",
+                            paramLabel = "TIME",
+                            converter = StartOptions.TimeConverter.class,
+                            description =
+                                    "End after the last append whose event time is before this one. Implies --event-time.")
+                    @Nullable
+                    Instant until,
             @Mixin ConnectionOptions connection)
             throws IOException {
         try (EpochstoreClient client = connection.connectClient()) {
             SegmentInfo segment = name.getInfo(client);
-            long offset = start.resolveOffset(client, segment.segmentId(), segment.startOffset());
+            OffsetRange range = start.resolveRange(client, segment.segmentId(), segment.startOffset(), until);
+            long offset = range.startOffset();
             while (true) {
                 SegmentInputStream input = client.openInputStream(
-                        segment.segmentId(), offset, Objects.requireNonNullElse(maxLength, Long.MAX_VALUE));
+                        segment.segmentId(),
+                        offset,
+                        Math.min(
+                                Objects.requireNonNullElse(maxLength, Long.MAX_VALUE),
+                                Math.max(0, range.endOffset() - offset)));
                 try (input) {
                     for (ByteString data = input.readBuffer(); !data.isEmpty(); data = input.readBuffer()) {
                         StandardOutput.writeBytes(data);

@@ -3,6 +3,7 @@ package io.epochstore.cli.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.OffsetRange;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -24,6 +25,9 @@ final class StartOptions {
             description = "Start at or before the first byte committed at this time, such as 2027-01-08T02:00:00Z.")
     private @Nullable Instant since;
 
+    @Option(names = "--event-time", description = "Compare --since with the event times of the appends, exactly.")
+    private boolean usesEventTime;
+
     boolean hasOffset() {
         return offset != null;
     }
@@ -33,10 +37,33 @@ final class StartOptions {
     }
 
     long resolveOffset(EpochstoreClient client, long segmentId, long defaultOffset) {
+        return resolveRange(client, segmentId, defaultOffset, null).startOffset();
+    }
+
+    /** Returns the range up to the event time {@code until}, which makes {@code --since} an event time too, or an open range. */
+    OffsetRange resolveRange(EpochstoreClient client, long segmentId, long defaultOffset, @Nullable Instant until) {
         checkArgument(offset == null || since == null, "--offset and --since are mutually exclusive");
-        return since == null
-                ? Objects.requireNonNullElse(offset, defaultOffset)
-                : client.findOffset(segmentId, since).join();
+        checkArgument(!usesEventTime || since != null || until != null, "--event-time needs --since");
+        checkArgument(
+                since == null || until == null || !until.isBefore(since),
+                "--until %s is before --since %s",
+                until,
+                since);
+        long startOffset = Objects.requireNonNullElse(offset, defaultOffset);
+        if (until == null && !usesEventTime) {
+            return new OffsetRange(
+                    since == null
+                            ? startOffset
+                            : client.findOffset(segmentId, since).join(),
+                    Long.MAX_VALUE);
+        }
+        OffsetRange range = client.findEventTimeRange(
+                        segmentId,
+                        Objects.requireNonNullElse(since, Instant.MIN),
+                        Objects.requireNonNullElse(until, Instant.MAX))
+                .join();
+        return new OffsetRange(
+                since == null ? startOffset : range.startOffset(), until == null ? Long.MAX_VALUE : range.endOffset());
     }
 
     static final class TimeConverter implements ITypeConverter<Instant> {

@@ -41,7 +41,7 @@ class InputAppenderTest {
             SegmentInfo segment = cluster.client()
                     .createSegment("truck", RetentionPolicy.KEEP_ALL)
                     .join();
-            var appender = new InputAppender(cluster.client(), segment, null);
+            var appender = new InputAppender(cluster.client(), segment, null, null);
             var failure = new LateFailure();
             appender.writerFailure = failure;
             cluster.client()

@@ -1,8 +1,5 @@
 package io.epochstore.cli.kafka;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import static io.epochstore.cli.kafka.KafkaClients.createRecord;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static io.epochstore.cli.kafka.RawKafkaConnection.createBatch;
@@ -31,6 +28,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -108,10 +108,14 @@ class KafkaNodeTest {
                     () -> busyPartitions.forEach(partition -> {
                         var _ = producer.send(createRecord(partition, "value"));
                     }),
-                    0, 20, TimeUnit.MILLISECONDS);
+                    0,
+                    20,
+                    TimeUnit.MILLISECONDS);
             Stopwatch stopwatch = Stopwatch.createStarted();
 
-            assertThat(clients.runKcat(List.of(), "-C", "-e", "-t", partitions.getFirst().topic())).isEmpty();
+            assertThat(clients.runKcat(
+                            List.of(), "-C", "-e", "-t", partitions.getFirst().topic()))
+                    .isEmpty();
             assertThat(stopwatch.elapsed()).isLessThan(COMMIT_INTERVAL.multipliedBy(partitions.size() / 3));
         }
     }

@@ -1,14 +1,14 @@
 package io.epochstore.core.format;
 
-import io.epochstore.core.api.Attribute;
-import io.epochstore.core.api.AttributeKey;
-import io.epochstore.core.api.AttributeRange;
-import io.epochstore.core.api.AttributeValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.api.AppendDigest;
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.AttributeKey;
+import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.chunk.ChunkBuilder;

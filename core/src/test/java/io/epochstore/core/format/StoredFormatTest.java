@@ -133,7 +133,9 @@ class StoredFormatTest {
         assertThat(rows.getProgress(SEGMENT_ID).markedOffset()).isEqualTo(expected.base());
         assertThat(rows.scanPendingMarks(0)).containsExactly(SEGMENT_ID);
         assertThat(rows.scanWriters(SEGMENT_ID)).containsExactly(expected.getWriter(formatVersion));
-        assertThat(rows.getAttributes().scanDescending(SEGMENT_ID, expected.getAttribute().key().toRange()))
+        assertThat(rows.getAttributes()
+                        .scanDescending(
+                                SEGMENT_ID, expected.getAttribute().key().toRange()))
                 .isEqualTo(formatVersion > 5 ? List.of(expected.getAttribute()) : List.of());
         assertThat(rows.scanPacks()).containsExactly(expected.getPack());
         assertThat(rows.scanGarbage()).containsExactly(expected.getGarbage());

@@ -1,12 +1,12 @@
 package io.epochstore.kafka.api;
 
-import java.util.function.Function;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.kafka.wire.RequestHandler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /** Passes each request to its handler. Produce requests and lookups overlap with the later requests of their connection. Thread-safe. */
@@ -37,7 +37,8 @@ public record RequestDispatcher(BrokerContext context, MeterRegistry registry) i
     }
 
     /** A lookup takes a round trip to the store, and librdkafka sends one for each partition. */
-    private CompletableFuture<Optional<ApiMessage>> startLookup(Request request, Function<Request, ApiMessage> handler) {
+    private CompletableFuture<Optional<ApiMessage>> startLookup(
+            Request request, Function<Request, ApiMessage> handler) {
         request.retainFrame();
         return context.environment().scheduler().fork("kafka-lookup", () -> {
             try {

@@ -76,14 +76,16 @@ public record PartitionReader(
 
     /** Returns the first retained record whose timestamp is at least {@code timestamp}, which is not negative. */
     public Optional<TimestampedOffset> findOffsetByTime(long timestamp) {
-        return retryAfterTruncation(await(partition.readState()), state -> timestamp > state.tail().maxTimestamp()
-                ? Optional.empty()
-                : searchFromIndex(
-                                state,
-                                PartitionTail.TIME_NAMESPACE,
-                                timestamp - 1,
-                                batch -> batch.getMaxTimestamp() >= timestamp)
-                        .map(location -> findRecordByTime(state, location, timestamp)));
+        return retryAfterTruncation(
+                await(partition.readState()),
+                state -> timestamp > state.tail().maxTimestamp()
+                        ? Optional.empty()
+                        : searchFromIndex(
+                                        state,
+                                        PartitionTail.TIME_NAMESPACE,
+                                        timestamp - 1,
+                                        batch -> batch.getMaxTimestamp() >= timestamp)
+                                .map(location -> findRecordByTime(state, location, timestamp)));
     }
 
     public <T> T await(CompletableFuture<T> future) {
@@ -94,11 +96,13 @@ public record PartitionReader(
     }
 
     private long locateOffset(Partition.State knownState, long offset) {
- return retryAfterTruncation(knownState, state -> searchFromIndex(
-                        state, PartitionTail.OFFSET_NAMESPACE, offset, batch -> batch.getEndOffset() > offset)
-                .filter(location -> location.baseOffset() <= offset)
-                .orElseThrow(() -> newTruncated(offset))
-                .position());
+        return retryAfterTruncation(
+                knownState,
+                state -> searchFromIndex(
+                                state, PartitionTail.OFFSET_NAMESPACE, offset, batch -> batch.getEndOffset() > offset)
+                        .filter(location -> location.baseOffset() <= offset)
+                        .orElseThrow(() -> newTruncated(offset))
+                        .position());
     }
 
     /** Retention can pass the position at which a search starts, although not its result. */
