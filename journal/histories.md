@@ -50,6 +50,11 @@ does not make a copy inconsistent by itself: any copy of a running store has som
 
 An inconsistent copy is not repaired in the node, whose heap has no share for a rebuild. The import ends its history and records that all ids must be renewed, and `repair` finishes it.
 
+In the simulator, one container of 1,000,000 segments was imported in 8.4 s of simulated time, within a heap of 500 MB that also held the store. The first version kept every segment's row and a report
+entry until the commit, an estimated 400 bytes each; it was changed to one scan before that run. A container of 500,000 chunks took 10,004 listing pages (the simulator's have 50 keys), 2,508 GETs and 323 s.
+
+The first restore simulation did not catch the mutant that ignores missing chunks within its 25 seeds. A mode that copies the data chunks before the metadata does.
+
 ## What stays of the skipped epochs
 
 Stores that released versions restored have such records, so they are still read, and the audit still quarantines an unreferenced chunk from before one. The design wanted the upgrade to pin all

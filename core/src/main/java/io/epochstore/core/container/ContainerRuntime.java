@@ -165,7 +165,7 @@ public final class ContainerRuntime implements ContainerFactory {
                 onStart.run();
                 importPermits.acquireBlocking(1, scope.getEnvironment().scheduler());
                 try {
-                    var _ = copyImport.importContainer(importId);
+                    copyImport.importContainer(importId);
                 } finally {
                     importPermits.release(1);
                 }

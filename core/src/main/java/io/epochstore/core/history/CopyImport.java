@@ -37,8 +37,8 @@ public record CopyImport(ContainerStore store, Environment environment, TableSto
         return importId.isPresent() && !isComplete(importId.getAsLong()) ? importId : OptionalLong.empty();
     }
 
-    /** Returns empty if the copy is inconsistent, or another process has imported it. */
-    public Optional<HistoryReport> importContainer(long importId) {
+    /** Imports the container, or ends its history if the copy is inconsistent. Does nothing if another process has imported it. */
+    public void importContainer(long importId) {
         while (true) {
             CopyInspection inspection = null;
             RecoveredState state;
@@ -63,31 +63,31 @@ public record CopyImport(ContainerStore store, Environment environment, TableSto
                         "The copy of container {} is inconsistent, and opens after 'epochstore repair': {}",
                         store.containerId(),
                         inconsistency.getMessage());
-                return Optional.empty();
+                return;
             }
             if (isComplete(importId)) {
-                return Optional.empty();
+                return;
             }
             NewHistory history =
                     NewHistory.beginImport(store, environment, author, inspection.getHighestEpoch(), importId);
             // An owner may have written between the inspection and its fence.
             RecoveredState fenced = orEmptyState(history.recoverEndedEpoch());
             if (fenced.journal().equals(state.journal()) && fenced.getLogEnd() == state.getLogEnd()) {
-                return Optional.of(commitHistory(history, fenced, inspection.getSpareChunks()));
+                commitHistory(history, fenced, inspection.getSpareChunks());
+                return;
             }
         }
     }
 
-    private HistoryReport commitHistory(NewHistory history, RecoveredState state, List<ChunkKey> spareChunks) {
+    private void commitHistory(NewHistory history, RecoveredState state, List<ChunkKey> spareChunks) {
+        history.omitSegmentsFromReport();
         HistoryReport report =
                 history.commit(state, IdRenewal.ALL, rows -> pinChunks(rows, spareChunks, history.getFirstEpoch()));
         LOG.info(
-                "Container {} continues epoch {} of its copy in epoch {}, with new ids for {} segments",
+                "Container {} continues epoch {} of its copy in epoch {}, with new segment ids",
                 store.containerId(),
                 report.parentEpoch(),
-                report.firstEpoch(),
-                report.segments().size());
-        return report;
+                report.firstEpoch());
     }
 
     /** The inspection reads no payload, so a spare chunk may have the only intact copy of some bytes. */

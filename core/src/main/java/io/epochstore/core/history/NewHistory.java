@@ -50,12 +50,13 @@ public final class NewHistory {
     private static final long FIRST_TABLE_OFFSET = 1L << 56;
 
     private static final long BLOCK_CACHE_BYTES = 1 << 20;
-    private static final long MAX_BATCH_HEAP_BYTES = 16 << 20;
+    private static final long MAX_BATCH_HEAP_BYTES = 4 << 20;
 
     private final ContainerStore store;
     private final Environment environment;
     private final HistoryBoundary boundary;
     private final TableStore tableStore;
+    private boolean listsSegments = true;
 
     /** The state that the new history continues. */
     private record Base(
@@ -95,6 +96,11 @@ public final class NewHistory {
     /** Returns whether this or an unfinished earlier attempt began with {@link #beginImport}. */
     public boolean isImport() {
         return boundary.isImport();
+    }
+
+    /** Makes the report of the commit list no segment, which saves about 150 bytes of heap for each. */
+    void omitSegmentsFromReport() {
+        listsSegments = false;
     }
 
     /** Returns the epoch in which the caller may write table and segment chunks, without intents. It never has an owner. */
@@ -170,11 +176,12 @@ public final class NewHistory {
                 renewal.includesAll(),
                 store.getTimeMillis(environment.clock()),
                 environment.random());
-        List<SegmentRow> forked = store.rereadOnFailure(() -> snapshot.scanSegments()
-                .filter(segment -> !segment.isDeleted() && renewal.includes(segment.segmentId()))
-                .toList());
-        List<TableChunkDescriptor> tables = writeRows(base.tables(), history, forked, editRows);
-        Lineage extended = store.rereadOnFailure(() -> Lineage.load(openTables(tables)));
+        Forks forks = store.rereadOnFailure(() -> writeForks(base, snapshot, lineage, history, renewal));
+        MetadataBatch batch = forks.batch;
+        batch.putHistory(history);
+        batch.putCounter(Counter.NEXT_SERIAL, history.firstSerial());
+        editRows.accept(batch);
+        forks.flushBatch();
         // The buckets are chosen from the latest bucket record that this process knows, like those of a first epoch.
         EpochPlacement placement = EpochPlacement.HASHED.chooseNext(store, getFirstEpoch());
         boundary.claimFirstEpoch(
@@ -182,7 +189,7 @@ public final class NewHistory {
                                 store.containerId(),
                                 getFirstEpoch(),
                                 0,
-                                tables,
+                                forks.tables,
                                 base.inheritedLog(),
                                 0,
                                 List.of(),
@@ -192,23 +199,12 @@ public final class NewHistory {
                         0,
                         base.parentEpoch(),
                         renewal.includesAll(),
-                        ImmutableLongArray.copyOf(forked.stream().mapToLong(SegmentRow::segmentId)),
-                        ImmutableLongArray.copyOf(forked.stream().mapToLong(SegmentRow::length)),
+                        forks.segmentIds.build(),
+                        forks.lengths.build(),
                         Optional.of(new Inheritance(
                                 history, isImport(), store.rereadOnFailure(() -> computeOffsetLimits(snapshot))))),
                 renewal.includesAll() ? EpochRecord.ALL_SLOTS : base.accountedLogEnd());
-        return new HistoryReport(
-                store.containerId(),
-                getFirstEpoch(),
-                base.parentEpoch(),
-                forked.stream()
-                        .map(segment -> new HistoryReport.ForkedSegment(
-                                segment.name(),
-                                lineage.toPublicId(segment.segmentId()),
-                                extended.toPublicId(segment.segmentId()),
-                                segment.length(),
-                                segment.lastCommitTimeMillis()))
-                        .toList());
+        return new HistoryReport(store.containerId(), getFirstEpoch(), base.parentEpoch(), forks.reported);
     }
 
     /** See {@link Inheritance#offsetLimits}. */
@@ -223,36 +219,55 @@ public final class NewHistory {
         return ImmutableSortedMap.copyOfSorted(limits);
     }
 
-    /** Returns {@code baseTables}, followed by level-0 chunks with the new rows. */
-    private List<TableChunkDescriptor> writeRows(
-            List<TableChunkDescriptor> baseTables,
-            HistoryRow history,
-            List<SegmentRow> forked,
-            Consumer<MetadataBatch> editRows) {
-        List<TableChunkDescriptor> tables = new ArrayList<>(baseTables);
-        MetadataBatch batch = openTables(tables).newBatch();
-        for (SegmentRow segment : forked) {
-            if (batch.getChanges().estimateHeapBytes() > MAX_BATCH_HEAP_BYTES) {
-                flushBatch(batch, tables);
-                batch = openTables(tables).newBatch();
-            }
-            batch.putFork(new ForkRow(
-                    history.firstEpoch(), segment.segmentId(), segment.length(), segment.lastCommitTimeMillis()));
-        }
-        batch.putHistory(history);
-        batch.putCounter(Counter.NEXT_SERIAL, history.firstSerial());
-        editRows.accept(batch);
-        flushBatch(batch, tables);
-        return tables;
+    private Forks writeForks(Base base, Snapshot snapshot, Lineage lineage, HistoryRow history, IdRenewal renewal) {
+        var forks = new Forks(base.tables());
+        snapshot.scanSegments()
+                .filter(segment -> !segment.isDeleted() && renewal.includes(segment.segmentId()))
+                .forEach(segment -> forks.addSegment(segment, lineage, history));
+        return forks;
     }
 
-    private void flushBatch(MetadataBatch batch, List<TableChunkDescriptor> tables) {
-        var key = new TableKey(
-                store.containerId(),
-                getFirstEpoch(),
-                FIRST_TABLE_OFFSET + tables.size(),
-                store.buckets().chooseChunkBucket());
-        tables.add(tableStore.flush(batch.getChanges(), key));
+    /** The renewed segments, whose rows are written as level-0 chunks after the base's {@code tables}. */
+    private final class Forks {
+        final List<TableChunkDescriptor> tables;
+        final ImmutableLongArray.Builder segmentIds = ImmutableLongArray.builder();
+        final ImmutableLongArray.Builder lengths = ImmutableLongArray.builder();
+        final List<HistoryReport.ForkedSegment> reported = new ArrayList<>();
+        MetadataBatch batch;
+
+        Forks(List<TableChunkDescriptor> baseTables) {
+            tables = new ArrayList<>(baseTables);
+            batch = openTables(tables).newBatch();
+        }
+
+        void addSegment(SegmentRow segment, Lineage lineage, HistoryRow history) {
+            if (batch.getChanges().estimateHeapBytes() > MAX_BATCH_HEAP_BYTES) {
+                flushBatch();
+            }
+            long storedId = segment.segmentId();
+            batch.putFork(
+                    new ForkRow(history.firstEpoch(), storedId, segment.length(), segment.lastCommitTimeMillis()));
+            segmentIds.add(storedId);
+            lengths.add(segment.length());
+            if (listsSegments) {
+                reported.add(new HistoryReport.ForkedSegment(
+                        segment.name(),
+                        lineage.toPublicId(storedId),
+                        storedId + history.getIdShift(),
+                        segment.length(),
+                        segment.lastCommitTimeMillis()));
+            }
+        }
+
+        void flushBatch() {
+            var key = new TableKey(
+                    store.containerId(),
+                    getFirstEpoch(),
+                    FIRST_TABLE_OFFSET + tables.size(),
+                    store.buckets().chooseChunkBucket());
+            tables.add(tableStore.flush(batch.getChanges(), key));
+            batch = openTables(tables).newBatch();
+        }
     }
 
     private MetadataView openTables(List<TableChunkDescriptor> tables) {

@@ -34,7 +34,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The import of copies that other tools have made, whose objects may be of different ages. */
 class RestoreTest {
     private static final BucketLayout LAYOUT = BucketLayout.of(1);
-    private static final Predicate<String> IN_FORMAT_BUCKET = key -> LAYOUT.locate(key) == 0;
+
+    private static boolean isInFormatBucket(String key) {
+        return LAYOUT.locate(key) == 0;
+    }
 
     /** Returns the action that restores the selected objects as they are now. */
     private static Runnable copyPart(TestCluster cluster, Predicate<String> isSelected) {
@@ -58,7 +61,7 @@ class RestoreTest {
         Container owner = cluster.openContainer("original");
         TestCluster.Writer writer = writeSegment(cluster, owner);
         cluster.await(owner.collectNow());
-        Runnable restore = copyPart(cluster, IN_FORMAT_BUCKET);
+        Runnable restore = copyPart(cluster, RestoreTest::isInFormatBucket);
         for (int count = 0; count < laterEpochCount; count++) {
             // A handoff leaves no seal, so these epochs have no key in the log buckets.
             owner = handOffContainer(cluster, owner);
@@ -135,7 +138,7 @@ class RestoreTest {
             Container owner = cluster.openContainer("original");
             TestCluster.Writer writer = writeSegment(cluster, owner);
             cluster.await(owner.collectNow());
-            Runnable restore = copyPart(cluster, IN_FORMAT_BUCKET);
+            Runnable restore = copyPart(cluster, RestoreTest::isInFormatBucket);
             // The three surviving slots lie between two probes of a recovery.
             for (int sequence = 2; sequence <= 80; sequence++) {
                 cluster.append(owner, writer.newAppend(sequence, "old;"));
@@ -167,7 +170,7 @@ class RestoreTest {
                 cluster.await(owner.checkpointNow());
             }
             cluster.await(owner.collectNow());
-            Runnable restore = copyPart(cluster, IN_FORMAT_BUCKET);
+            Runnable restore = copyPart(cluster, RestoreTest::isInFormatBucket);
             Container successor = handOffContainer(cluster, owner);
             if (successorAppends) {
                 cluster.append(successor, writer.newAppend(4, "later;"));

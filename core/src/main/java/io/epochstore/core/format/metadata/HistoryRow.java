@@ -25,7 +25,7 @@ public record HistoryRow(
     /** The history with which every container begins. It has no stored row. */
     static final HistoryRow ROOT = new HistoryRow(Format.FIRST_EPOCH, 0, 0, 0, /* renewsAllIds= */ true, 0);
 
-    long getIdShift() {
+    public long getIdShift() {
         return serialShift * Format.MAX_CONTAINERS;
     }
 
