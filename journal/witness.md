@@ -68,6 +68,33 @@ A client that saw a lost commit is the last party that knows of it. Receipts cos
 
 The first read or subscription after a change of the epoch waits for two parallel GETs. The takeover has read those records, and could pass them on.
 
+## Cost
+
+All figures are from a machine with a load average of 50 to 60 on 32 cores, whose disk syncs in 0.44 ms.
+
+**The witness alone.** One JVM ran a `NodeWitness` and a ZooKeeper session for each node, against one `epochstore zookeeper`; both shared four cores. Each container recorded a position
+every 80 to 180 ms. No commit fell back. The rows are consecutive periods of 30 s.
+
+| Nodes, containers | Commits a second | Writes a second | p50, ms | p99, ms | Directory, MB |
+|---|---:|---:|---:|---:|---:|
+| 4, 32; first period | 244 | 237 | 2.1 | 17 | 2 |
+| 4, 32; second | 245 | 242 | 1.4 | 9 | 3 |
+| 60, 1,024; first period, which creates the znodes | 7,856 | 2,860 | 12.4 | 231 | 38 |
+| 60, 1,024; periods 2 to 6 | 7,900 | 2,904 to 2,936 | 11.4 to 12.5 | 22 to 30 | 73 to 123 |
+| 60, 1,024; periods 7 to 10 | 7,750 to 7,870 | 2,161 to 2,794 | 15 to 37 | 65 to 102 | 121 to 124 |
+
+The last four periods were slower although nothing grew; other processes probably took the cores, but I did not verify that. The log takes 150 bytes for each commit, or 4.3 GB an hour
+without a purge. The server used 0.55 cores on average.
+
+**An outage.** One node and one sequential writer on the emulator, with ZooKeeper stopped by SIGSTOP for 12 s, and later killed:
+
+| ZooKeeper | Appends | p50, ms | Slowest, ms |
+|---|---:|---:|---:|
+| Healthy | 28 | 29 | 48 |
+| Hung | 67 | 24 | 480, the first |
+| Resumed | 46 | 25 | 56 |
+| Killed | 60 | 16 | 108, the first |
+
 ## Wrong guesses
 
 - The first model had integer versions and a rollback to any snapshot. It had not finished after 10 million states. A bit for each claimant that has read the current version, and a second claimant
@@ -76,6 +103,7 @@ The first read or subscription after a change of the epoch waits for two paralle
   damage that had ended. It now leaves that state as it does while it waits for memory.
 - The first version repeated a revocation until it was confirmed, and rewrote every record after each reconnection. On an ensemble whose writes break the connection, those writes kept it down, and
   `FailoverScenarioTest.lastNodeTakesOverAlthoughEachZooKeeperWriteBreaksItsConnection` exceeded its 30 s. A takeover now needs only a read after its fences, and a record that nobody awaits is written only if it differs.
+- The first cluster scenarios crashed only the owner. The mutant `witness-ignores-reconnection` survived them, since the controller remembered the position from a heartbeat. They now crash all nodes.
 - A witness in every seed would hide the mutants of seals and fences, so half of the seeds have none.
 
 ## Fault matrix

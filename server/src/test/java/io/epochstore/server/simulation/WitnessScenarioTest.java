@@ -92,12 +92,15 @@ class WitnessScenarioTest {
         /** All nodes crash, ZooKeeper loses its data, and the store its last log chunk. */
         void loseTailAndWitness() {
             SimulatedCluster cluster = run.getCluster();
-            List<Cancellable> crashes =
-                    cluster.getNodeHosts().stream().map(run::crashNode).toList();
+            List<Cancellable> crashes = crashAllNodes();
             cluster.getZooKeeper().stopServer();
             getObjects().remove(findLastLogSlot().format());
             cluster.getZooKeeper().startServer(Snapshot.EMPTY);
             crashes.forEach(Cancellable::cancel);
+        }
+
+        private List<Cancellable> crashAllNodes() {
+            return run.getCluster().getNodeHosts().stream().map(run::crashNode).toList();
         }
 
         EpochstoreClient connectClient() {
@@ -113,12 +116,17 @@ class WitnessScenarioTest {
             other.abort();
         }
 
-        /** Crashes the owner and removes its last log chunk, which must stop the container until it is put back. */
+        /**
+         * Crashes all nodes, so that no controller remembers a position, and removes the last log chunk. That must stop the
+         * container until the chunk is put back.
+         */
         void assertLostTailIsReported() {
             long length = readLength();
-            var _ = run.crashNode(getOwner());
+            List<Cancellable> crashes = crashAllNodes();
             String key = findLastLogSlot().format();
             byte[] content = getObjects().remove(key);
+            run.getCluster().getStore().setFaultInjector(_ -> new StoreFault.None());
+            crashes.forEach(Cancellable::cancel);
 
             assertRefused(ErrorReason.DATA_CORRUPTED, client.getSegmentInfo(segmentId));
 
@@ -167,6 +175,21 @@ class WitnessScenarioTest {
             }
             zooKeeper.startServer(snapshot);
             scenario.scheduler().sleep(Duration.ofSeconds(8));
+
+            scenario.assertLostTailIsReported();
+        });
+    }
+
+    @Test
+    void positionOfAnIdleContainerSurvivesTheLossOfZooKeepersData() {
+        runScenario(0, scenario -> {
+            scenario.blockCheckpoints();
+            scenario.append("a");
+            scenario.scheduler().sleep(Duration.ofSeconds(20));
+            SimulatedZooKeeper zooKeeper = scenario.run().getCluster().getZooKeeper();
+            zooKeeper.stopServer();
+            zooKeeper.startServer(Snapshot.EMPTY);
+            scenario.scheduler().sleep(Duration.ofSeconds(10));
 
             scenario.assertLostTailIsReported();
         });
