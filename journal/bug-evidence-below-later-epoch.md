@@ -13,4 +13,4 @@ too high, and after `--object` it is too low if several chunks were lost. A repa
 
 **Cost.** One more GET if the evidence is two or more epochs old, and tag 5 of the epoch record.
 
-**Tests.** `ClaimEvidenceTest`, `LostTailTest.repairOfAnotherObjectLeavesTheEvidenceInEffect`, `model/restore.pml`, and the mutant `ignore-superseded-evidence`.
+**Tests.** `CommittedPositionTest`, `LostTailTest.repairOfAnotherObjectLeavesTheEvidenceInEffect`, `model/restore.pml`, and the mutant `ignore-superseded-position`.

@@ -213,7 +213,7 @@ class StoreIdentityTest {
     }
 
     @Test
-    void founderOnAnotherEndpointFindsTheLogInAnAddedBucket() {
+    void bootstrapNodeOnAnotherEndpointFindsTheLogInAnAddedBucket() {
         cluster.getNode("node-0").drainAndClose();
         cluster.addLogBucket();
         cluster.startNode("node-0");
@@ -310,7 +310,7 @@ class StoreIdentityTest {
         appendText("node-0", "B");
         try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
             cluster.startNode("other", copy, ensemble);
-            awaitConflict("other", "has no evidence");
+            awaitConflict("other", "has no committed position");
 
             acceptRestore("other");
 

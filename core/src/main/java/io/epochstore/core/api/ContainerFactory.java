@@ -20,13 +20,13 @@ public interface ContainerFactory {
     }
 
     /**
-     * Lists the buckets for the {@link TakeoverHint#listedEpoch} of a container of which the cluster has no evidence. Retries
+     * Lists the buckets for the {@link TakeoverHint#listedEpoch} of a container of which the cluster has no committed position. Retries
      * until the result is cancelled.
      */
     CompletableFuture<Long> listHighestEpoch(int containerId);
 
     /**
-     * Imports a container of which the cluster has no evidence, if the store is an accepted copy and the container has not
+     * Imports a container of which the cluster has no committed position, if the store is an accepted copy and the container has not
      * started a history since. Must precede the opening of an instance. Retries until the result is cancelled.
      *
      * @param onStart runs if there is something to import, which takes a listing of all keys of the container

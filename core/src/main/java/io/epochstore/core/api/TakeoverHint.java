@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a takeover starts to search. Without an attempt id, a wrong hint costs requests, never safety.
  *
- * <p>With one, the hint is also <em>evidence</em>: an owner reported it after the store had confirmed its claim and all
+ * <p>With one, the hint is a <em>committed position</em>: an owner reported it after the store had confirmed its claim and all
  * slots below the offsets. A takeover fails if the store contradicts it.
  *
  * @param epoch the latest known epoch, or 0 if none is known
@@ -25,7 +25,7 @@ public record TakeoverHint(
         long listedEpoch) {
     public static final TakeoverHint NONE = new TakeoverHint(0, 0, 0);
 
-    /** Creates a hint that is not evidence. */
+    /** Creates a hint that is no committed position. */
     public TakeoverHint(long epoch, long journalOffset, long logOffset) {
         this(epoch, journalOffset, logOffset, null);
     }
@@ -38,12 +38,12 @@ public record TakeoverHint(
         return new TakeoverHint(epoch, journalOffset, logOffset, attemptId, listed);
     }
 
-    /** Nothing depends on the last journal record, so its loss does not contradict evidence. */
+    /** Nothing depends on the last journal record, so its loss does not contradict a committed position. */
     public long getRequiredJournalEnd() {
         return journalOffset - 1;
     }
 
-    public boolean isEvidence() {
+    public boolean isCommitted() {
         return attemptId != null;
     }
 
@@ -66,10 +66,12 @@ public record TakeoverHint(
                     attemptId,
                     listedEpoch);
         }
-        return !other.isEvidence() || (isEvidence() && epoch > other.epoch) ? this : other.withListedEpoch(listedEpoch);
+        return !other.isCommitted() || (isCommitted() && epoch > other.epoch)
+                ? this
+                : other.withListedEpoch(listedEpoch);
     }
 
-    public TakeoverHint withoutEvidence() {
+    public TakeoverHint withoutAttemptId() {
         return new TakeoverHint(epoch, journalOffset, logOffset);
     }
 }

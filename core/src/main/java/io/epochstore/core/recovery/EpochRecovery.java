@@ -67,8 +67,8 @@ final class EpochRecovery {
         return epochRecord;
     }
 
-    /** Returns whether {@code hint} is evidence of this epoch's claim, and if so requires its slots from now on. */
-    boolean tryApplyEvidence(TakeoverHint hint) {
+    /** Returns whether {@code hint} is a committed position of this epoch's claim, and if so requires its slots from now on. */
+    boolean tryRequirePosition(TakeoverHint hint) {
         if (hint.epoch() != getEpoch() || !epochRecord.attemptId().equals(hint.attemptId())) {
             return false;
         }

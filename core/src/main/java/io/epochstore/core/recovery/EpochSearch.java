@@ -45,7 +45,7 @@ final class EpochSearch {
      * Returns an epoch that was the latest at some time during the call, or empty if there was none. A correct {@code
      * hint} takes one round.
      *
-     * @throws BucketBehindException if the store lacks the claim of which {@code hint} is evidence, or of which a listing found a key
+     * @throws BucketBehindException if the store lacks the claim of the committed position {@code hint}, or of which a listing found a key
      */
     Optional<EpochRecord> findLatest(TakeoverHint hint) {
         Optional<EpochRecord> latest = searchFromHint(hint);
@@ -163,19 +163,19 @@ final class EpochSearch {
      */
     boolean isLatest(long epoch) {
         EpochKey nextRecord = getKey(epoch + 1);
-        List<ChunkKey> evidence = listSuccessorKeys(epoch);
+        List<ChunkKey> successorKeys = listSuccessorKeys(epoch);
         int firstPresent = Parallel.map(
                         scheduler,
                         "epoch-probe",
                         Probes.MAX_CONCURRENCY,
-                        evidence,
+                        successorKeys,
                         key -> probeSuccessorKey(epoch, key))
                 .indexOf(true);
         if (firstPresent >= 0
-                && !(evidence.get(firstPresent) instanceof EpochKey)
+                && !(successorKeys.get(firstPresent) instanceof EpochKey)
                 && !store.objects().exists(nextRecord.format())) {
             throw CorruptObjectException.forMissingObject(
-                    nextRecord, evidence.get(firstPresent) + " was written after it");
+                    nextRecord, successorKeys.get(firstPresent) + " was written after it");
         }
         return firstPresent < 0;
     }
@@ -196,7 +196,7 @@ final class EpochSearch {
     /**
      * Returns the record of the hinted epoch, unless it is absent or terminal, without checking that it is the latest.
      *
-     * @throws BucketBehindException if the store lacks the claim of which {@code hint} is evidence
+     * @throws BucketBehindException if the store lacks the claim of the committed position {@code hint}
      */
     Optional<EpochRecord> readHinted(TakeoverHint hint) {
         if (!isPlausible(hint.epoch())) {
@@ -205,25 +205,25 @@ final class EpochSearch {
         Optional<EpochRecord> stored;
         try {
             stored = EpochRecord.read(store, hint.epoch());
-            if (stored.isEmpty() && hint.isEvidence()) {
-                throw new BucketBehindException(getKey(hint.epoch()), describeEvidence(hint));
+            if (stored.isEmpty() && hint.isCommitted()) {
+                throw new BucketBehindException(getKey(hint.epoch()), describeClaim(hint));
             }
         } catch (CorruptObjectException damage) {
             if (!store.isSuperseded(hint.epoch())) {
                 throw damage;
             }
-            // Recovery needs only the latest record, but one wrong 404 must not void the evidence.
+            // Recovery needs only the latest record, but one wrong 404 must not void the committed position.
             stored = damage instanceof BucketBehindException
                     ? EpochRecord.readUnlessDamaged(store, hint.epoch())
                     : Optional.empty();
         }
         stored = stored.filter(found -> !found.isTerminal());
-        if (hint.isEvidence()
+        if (hint.isCommitted()
                 && stored.isPresent()
                 && !stored.orElseThrow().attemptId().equals(hint.attemptId())) {
             throw new BucketBehindException(
                     getKey(hint.epoch()),
-                    describeEvidence(hint) + ", but the store holds "
+                    describeClaim(hint) + ", but the store holds "
                             + stored.orElseThrow().getClaim());
         }
         return stored;
@@ -255,7 +255,7 @@ final class EpochSearch {
         return !abandoned && scheduler.await(present);
     }
 
-    private static String describeEvidence(TakeoverHint hint) {
+    private static String describeClaim(TakeoverHint hint) {
         return "an owner reported its claim with attempt id " + hint.attemptId();
     }
 

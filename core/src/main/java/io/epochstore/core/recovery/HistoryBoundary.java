@@ -126,14 +126,14 @@ public final class HistoryBoundary {
     }
 
     /**
-     * Returns whether the histories up to {@code latestEpoch} account for {@code evidence}, which is from an earlier history.
-     * Returns false if the record after the evidence's epoch decides.
+     * Returns whether the histories up to {@code latestEpoch} account for {@code committed}, which is from an earlier history.
+     * Returns false if the record after the position's epoch decides.
      *
-     * @throws BucketBehindException if they would reuse offsets of the evidence's log under the same segment ids
+     * @throws BucketBehindException if they would reuse offsets of the position's log under the same segment ids
      */
-    static boolean isAccountedFor(ContainerStore store, TakeoverHint evidence, long latestEpoch) {
+    static boolean isAccountedFor(ContainerStore store, TakeoverHint committed, long latestEpoch) {
         List<EpochRecord> later = readFirstRecords(store).stream()
-                .filter(first -> first.getKey().epoch() > evidence.epoch()
+                .filter(first -> first.getKey().epoch() > committed.epoch()
                         && first.getKey().epoch() <= latestEpoch)
                 .toList();
         if (later.isEmpty() || later.stream().anyMatch(first -> first.getAccountedLogEnd() == EpochRecord.ALL_SLOTS)) {
@@ -141,18 +141,18 @@ public final class HistoryBoundary {
         }
         EpochRecord next = later.getFirst();
         long parentEpoch = next.historyLink().parentEpoch();
-        if (evidence.epoch() < parentEpoch) {
+        if (committed.epoch() < parentEpoch) {
             return false;
         }
-        long logEnd = evidence.epoch() == parentEpoch ? next.getAccountedLogEnd() : 0;
-        if (logEnd < evidence.logOffset()) {
-            int bucket = EpochRecord.readIfIntact(store, evidence.epoch())
+        long logEnd = committed.epoch() == parentEpoch ? next.getAccountedLogEnd() : 0;
+        if (logEnd < committed.logOffset()) {
+            int bucket = EpochRecord.readIfIntact(store, committed.epoch())
                     .map(found -> found.snapshot().placement().logBuckets().getFirst())
                     .orElse(ChunkKey.HASHED);
             throw new BucketBehindException(
-                    new LogKey(store.containerId(), evidence.epoch(), logEnd, bucket),
+                    new LogKey(store.containerId(), committed.epoch(), logEnd, bucket),
                     "the owner reported that all slots below %d were committed, but %s accounts only for those below %d"
-                            .formatted(evidence.logOffset(), next.getKey(), logEnd));
+                            .formatted(committed.logOffset(), next.getKey(), logEnd));
         }
         return true;
     }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * An epoch that has ended, as the record of its successor describes it. That successor may have been claimed without the
- * cluster's evidence: by a repair, or by another cluster on a copy of the store. Methods that use the store block.
+ * cluster's committed position: by a repair, or by another cluster on a copy of the store. Methods that use the store block.
  */
 public record SupersededEpoch(ContainerStore store, EpochRecord successor) {
     /** Returns empty if the record after {@code epoch}, which must have been created, is damaged. */
@@ -50,27 +50,27 @@ public record SupersededEpoch(ContainerStore store, EpochRecord successor) {
     }
 
     /**
-     * Throws {@link BucketBehindException} if this epoch ends below the offsets of {@code evidence}, unless a repair has
+     * Throws {@link BucketBehindException} if this epoch ends below the offsets of {@code committed}, unless a repair has
      * made that loss safe.
      */
-    void verifyEnds(TakeoverHint evidence, long latestEpoch) {
+    void verifyEnds(TakeoverHint committed, long latestEpoch) {
         long logEnd = successor.getAccountedLogEnd();
-        if (logEnd < evidence.logOffset() && !hasSealedSegments(readFollowingRepairs(latestEpoch))) {
+        if (logEnd < committed.logOffset() && !hasSealedSegments(readFollowingRepairs(latestEpoch))) {
             throw newBehindException(
                     new LogKey(
                             store.containerId(),
                             getEpoch(),
                             logEnd,
                             readPlacement().logBuckets().getFirst()),
-                    evidence.logOffset());
+                    committed.logOffset());
         }
         // A repair loses nothing with a journal record.
-        if (successor.previousJournalEnd() < evidence.getRequiredJournalEnd()
+        if (successor.previousJournalEnd() < committed.getRequiredJournalEnd()
                 && readFollowingRepairs(latestEpoch).stream()
                         .allMatch(repair -> repair.repairedLogEnd().isEmpty())) {
             throw newBehindException(
                     readPlacement().getJournalKey(store.containerId(), getEpoch(), successor.previousJournalEnd()),
-                    evidence.getRequiredJournalEnd());
+                    committed.getRequiredJournalEnd());
         }
     }
 

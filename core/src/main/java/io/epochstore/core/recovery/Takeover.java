@@ -165,7 +165,7 @@ public final class Takeover {
         EpochRecovery recovery = prefetched;
         prefetched = null;
         if (recovery != null && Math.max(hint.epoch(), hint.listedEpoch()) <= recovery.getEpoch()) {
-            verifyEvidence(recovery, hint);
+            verifyPosition(recovery, hint);
             CompletableFuture<Boolean> latest = scheduler.fork(
                     "epoch-confirm", () -> store.rereadOnFailure(() -> epochs.isLatest(recovery.getEpoch())));
             recovery.scanToSeals(hint);
@@ -198,7 +198,7 @@ public final class Takeover {
                     .orElse(null);
         }
         if (prefetched != null) {
-            verifyEvidence(prefetched, position);
+            verifyPosition(prefetched, position);
         }
         return prefetched != null && prefetched.tryReadBelow(position, onJournal);
     }
@@ -254,7 +254,7 @@ public final class Takeover {
         if (recovery == null || hint.epoch() > recovery.getEpoch()) {
             recovery = openLatestEpoch(hint).orElse(null);
         } else {
-            verifyEvidence(recovery, hint);
+            verifyPosition(recovery, hint);
         }
         for (int attempt = 1; recovery != null; attempt++) {
             Optional<RecoveredState> state = tryReadCommitted(recovery, hint);
@@ -272,7 +272,7 @@ public final class Takeover {
             if (superseded) {
                 recovery = openLatestEpoch(new TakeoverHint(recovery.getEpoch() + 1, 0, 0))
                         .orElseThrow();
-                verifyEvidence(recovery, hint);
+                verifyPosition(recovery, hint);
             }
         }
         return Optional.empty();
@@ -351,22 +351,22 @@ public final class Takeover {
     private Optional<EpochRecovery> openLatestEpoch(TakeoverHint hint) {
         Optional<EpochRecovery> latest = store.rereadOnFailure(() -> epochs.findLatest(hint))
                 .map(epochRecord -> new EpochRecovery(store, scheduler, account, epochRecord));
-        if (latest.isPresent() && !latest.get().tryApplyEvidence(hint)) {
-            verifySupersededEvidence(latest.get(), hint);
+        if (latest.isPresent() && !latest.get().tryRequirePosition(hint)) {
+            verifySupersededPosition(latest.get(), hint);
         }
         return latest;
     }
 
     /** Checks {@code hint} for a {@code recovery} that was opened with an earlier one. */
-    private void verifyEvidence(EpochRecovery recovery, TakeoverHint hint) {
-        if (hint.isEvidence() && !recovery.tryApplyEvidence(hint)) {
+    private void verifyPosition(EpochRecovery recovery, TakeoverHint hint) {
+        if (hint.isCommitted() && !recovery.tryRequirePosition(hint)) {
             var _ = store.rereadOnFailure(() -> epochs.readHinted(hint));
-            verifySupersededEvidence(recovery, hint);
+            verifySupersededPosition(recovery, hint);
         }
     }
 
-    private void verifySupersededEvidence(EpochRecovery latest, TakeoverHint hint) {
-        if (hint.isEvidence() && hint.epoch() < latest.getEpoch()) {
+    private void verifySupersededPosition(EpochRecovery latest, TakeoverHint hint) {
+        if (hint.isCommitted() && hint.epoch() < latest.getEpoch()) {
             if (!Format.isSameHistory(hint.epoch(), latest.getEpoch())
                     && HistoryBoundary.isAccountedFor(store, hint, latest.getEpoch())) {
                 return;
@@ -400,7 +400,7 @@ public final class Takeover {
     /** The owner may have acknowledged slots since the takeover first read the witness. */
     private void revokeEpoch(EpochRecovery recovery) {
         TakeoverHint lastPosition = callWitness(() -> witness.revokeEpoch(recovery.getEpoch(), scheduler));
-        verifyEvidence(recovery, lastPosition);
+        verifyPosition(recovery, lastPosition);
     }
 
     private TakeoverHint callWitness(Supplier<TakeoverHint> request) {

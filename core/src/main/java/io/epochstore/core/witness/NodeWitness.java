@@ -53,7 +53,7 @@ public final class NodeWitness implements Witness, AutoCloseable {
         public TakeoverHint readPosition(Scheduler tasks) {
             return retryRequest(
                     () -> restrictToRestore(store.readRegister(containerId)).position(),
-                    TakeoverHint::isEvidence,
+                    TakeoverHint::isCommitted,
                     tasks);
         }
 

@@ -46,7 +46,7 @@ final class OwnedPosition {
     }
 
     boolean needsWrites() {
-        return requested.position().isEvidence() && !rejected;
+        return requested.position().isCommitted() && !rejected;
     }
 
     @Nullable

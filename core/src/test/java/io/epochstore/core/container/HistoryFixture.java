@@ -52,7 +52,7 @@ final class HistoryFixture {
         return cluster.getRuntime(nodeId).importIfAccepted(CONTAINER_ID, () -> {});
     }
 
-    /** Does what a node does with a container of which the cluster has no evidence. */
+    /** Does what a node does with a container of which the cluster has no committed position. */
     static Container importAndStartOpening(TestCluster cluster, String nodeId) {
         Container container = cluster.createContainer(nodeId, CONTAINER_ID);
         cluster.await(startImport(cluster, nodeId));

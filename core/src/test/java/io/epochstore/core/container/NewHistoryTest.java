@@ -60,13 +60,13 @@ class NewHistoryTest {
         runScenario(cluster -> {
             Container owner = cluster.openContainer("original");
             TestCluster.Writer writer = writeSegment(cluster, owner);
-            TakeoverHint evidence = owner.getStatus().hint();
+            TakeoverHint committed = owner.getStatus().hint();
 
             NewHistory history = beginHistory(cluster);
             cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, cluster.startAppend(owner, writer.newAppend(3, "late;")));
             HistoryReport report = commitEndedState(history, IdRenewal.NONE);
 
-            Container successor = startOpening(cluster, evidence);
+            Container successor = startOpening(cluster, committed);
             assertThat(successor.getStatus().epoch()).isEqualTo(report.firstEpoch() + 1);
             cluster.append(successor, writer.newAppend(3, "late;"));
             cluster.await(successor.collectNow());
@@ -207,14 +207,14 @@ class NewHistoryTest {
         runScenario(cluster -> {
             Container owner = cluster.openContainer("original");
             var _ = writeSegment(cluster, owner);
-            TakeoverHint evidence = owner.getStatus().hint();
+            TakeoverHint committed = owner.getStatus().hint();
             owner.close();
-            cluster.getObjects().remove(new LogKey(CONTAINER_ID, 1, evidence.logOffset() - 1).format());
+            cluster.getObjects().remove(new LogKey(CONTAINER_ID, 1, committed.logOffset() - 1).format());
             NewHistory history = beginHistory(cluster);
             RecoveredState state = history.recoverEndedEpoch().orElseThrow();
             var _ = history.commit(state, renewsIds ? IdRenewal.ALL : IdRenewal.NONE, _ -> {});
 
-            assertThat(startOpening(cluster, evidence).getStatus().state())
+            assertThat(startOpening(cluster, committed).getStatus().state())
                     .isEqualTo(renewsIds ? ContainerStatus.State.SERVING : ContainerStatus.State.DAMAGED);
         });
     }

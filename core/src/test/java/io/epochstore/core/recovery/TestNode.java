@@ -177,8 +177,8 @@ final class TestNode {
                 owner.log.getNextSlot().offset());
     }
 
-    /** Returns the committed position, with the attempt id that makes it evidence. */
-    TakeoverHint getEvidence() {
+    /** Returns the committed position, with the attempt id that confirms its claim. */
+    TakeoverHint getCommittedPosition() {
         Ownership owner = getOwnership();
         return new TakeoverHint(
                 owner.epoch,

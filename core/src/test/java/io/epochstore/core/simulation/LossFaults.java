@@ -104,7 +104,7 @@ final class LossFaults {
     private void loseOncePerEpoch(Instance owner, Predicate<TakeoverHint> tryLose) {
         TakeoverHint position = owner.container().getStatus().hint();
         var epoch = new EpochKey(owner.containerId(), position.epoch());
-        if (owner.isAlive() && position.isEvidence() && !affectedEpochs.contains(epoch) && tryLose.test(position)) {
+        if (owner.isAlive() && position.isCommitted() && !affectedEpochs.contains(epoch) && tryLose.test(position)) {
             affectedEpochs.add(epoch);
         }
     }
@@ -130,7 +130,7 @@ final class LossFaults {
         int containerId = owner.containerId();
         return position.epoch() != cluster.getLatestEpoch(containerId)
                 || cluster.getSecondClaimants().wasClaimSent(containerId, position.epoch() + 1)
-                || cluster.getLostObjects().findEvidence(containerId).isPresent()
+                || cluster.getLostObjects().findHint(containerId).isPresent()
                 || cluster.getLiveInstances().stream()
                         .anyMatch(other -> other.containerId() == containerId && !other.equals(owner));
     }

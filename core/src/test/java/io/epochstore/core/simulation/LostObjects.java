@@ -31,8 +31,8 @@ final class LostObjects {
     private final Map<SystemChunkKey, byte[]> seals = new LinkedHashMap<>();
     private final Map<Integer, LostTail> tailsByContainer = new TreeMap<>();
 
-    /** The newest objects of a container, whose loss only {@code evidence} shows, or else a later slot. */
-    private record LostTail(TakeoverHint evidence, Map<String, byte[]> objects) {}
+    /** The newest objects of a container, whose loss only {@code committed} shows, or else a later slot. */
+    private record LostTail(TakeoverHint committed, Map<String, byte[]> objects) {}
 
     LostObjects(InMemoryObjectStore store, History history) {
         this.store = store;
@@ -64,10 +64,10 @@ final class LostObjects {
         return new LogReader(openStore(store, key)).readSlot(key) instanceof Slot.Sealed;
     }
 
-    void loseTail(int containerId, TakeoverHint evidence, List<String> keys) {
+    void loseTail(int containerId, TakeoverHint committed, List<String> keys) {
         Map<String, byte[]> objects = new HashMap<>();
         keys.forEach(key -> objects.put(key, removeObject(key)));
-        tailsByContainer.put(containerId, new LostTail(evidence, objects));
+        tailsByContainer.put(containerId, new LostTail(committed, objects));
     }
 
     boolean wasSealLost(ChunkKey key) {
@@ -80,8 +80,8 @@ final class LostObjects {
     }
 
     /** Returns the hint that every takeover of the container gets while its newest objects are lost. */
-    Optional<TakeoverHint> findEvidence(int containerId) {
-        return Optional.ofNullable(tailsByContainer.get(containerId)).map(LostTail::evidence);
+    Optional<TakeoverHint> findHint(int containerId) {
+        return Optional.ofNullable(tailsByContainer.get(containerId)).map(LostTail::committed);
     }
 
     /** Restores the objects that stop a takeover. A seal, and a last journal record, stay lost. */
@@ -111,7 +111,7 @@ final class LostObjects {
     /** Returns the keys of the copied journal records. */
     private Set<JournalKey> copyBlockingObjects(InMemoryObjectStore target) {
         // A delayed PUT can re-create a lost epoch record, whose journal slot 1 is then sealed. That seal must stay.
-        // If the PUT was a losing contender's, its record contradicts the evidence, and must be replaced.
+        // If the PUT was a losing contender's, its record contradicts the committed position, and must be replaced.
         for (LostTail tail : tailsByContainer.values()) {
             boolean firstSlotRecreated = tail.objects().keySet().stream()
                     .anyMatch(key -> key.matches(".*/journal/O1(\\.b\\d+)?")

@@ -78,7 +78,7 @@ final class SecondClaimants {
         };
     }
 
-    /** If so, the restored store would rightly contradict the evidence of the second claimant. */
+    /** If so, the restored store would rightly contradict the committed position of the second claimant. */
     boolean isClaimedTwice(int containerId, long epoch) {
         return duplicatedEpochs.contains(new EpochKey(containerId, epoch));
     }

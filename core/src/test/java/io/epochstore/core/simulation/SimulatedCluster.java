@@ -238,10 +238,10 @@ final class SimulatedCluster {
                         instance,
                         instance.container()
                                 .open(lostObjects
-                                        .findEvidence(instance.containerId())
+                                        .findHint(instance.containerId())
                                         .orElse(
                                                 secondClaimants.isClaimedTwice(instance.containerId(), hint.epoch())
-                                                        ? hint.withoutEvidence()
+                                                        ? hint.withoutAttemptId()
                                                         : hint))),
                 status -> recordTakeover(instance, status, faultFree),
                 _ -> {});
@@ -250,7 +250,7 @@ final class SimulatedCluster {
     void acceptHandoff(Instance instance, HandoffGrant grant) {
         if (secondClaimants.isClaimedTwice(
                         instance.containerId(), grant.position().epoch())
-                || lostObjects.findEvidence(instance.containerId()).isPresent()) {
+                || lostObjects.findHint(instance.containerId()).isPresent()) {
             openInstance(instance, grant.position(), false);
         } else {
             Futures.addCallback(

@@ -92,7 +92,7 @@ public final class ClusterOperations {
     }
 
     /**
-     * Discards all evidence of what the store must contain.
+     * Discards all committed positions, which state what the store must contain.
      *
      * @param unreachableBuckets the indexes of the added buckets that are accepted with the content that they have when they
      *     next answer

@@ -96,7 +96,7 @@ public final class ClusterAgent implements AutoCloseable {
     }
 
     public void start() {
-        executeUnlessClosed(this::recordSilenceBeforeFounding);
+        executeUnlessClosed(this::recordSilenceBeforeBootstrap);
         heartbeatTask.schedule();
         coordinator.addListener(_ -> evaluationTask.schedule());
         coordinator.setHeartbeatRequestListener(() -> executeUnlessClosed(() -> {
@@ -136,10 +136,10 @@ public final class ClusterAgent implements AutoCloseable {
         });
     }
 
-    /** A founder has waited for the members without a session, and none has answered. It need not wait for their first heartbeats. */
-    private void recordSilenceBeforeFounding() {
+    /** A bootstrap node has waited for the members without a session, and none has answered. It need not wait for their first heartbeats. */
+    private void recordSilenceBeforeBootstrap() {
         ClusterView view = coordinator.getView();
-        if (view.assignment().getStoreIdentity().getFounder().getIncarnation() == self) {
+        if (view.assignment().getStoreIdentity().getBootstrapNode().getIncarnation() == self) {
             // The controller is not live while the failure of its node's previous process is unconfirmed.
             LongStream.concat(
                             LongStream.of(view.assignment().getController()),

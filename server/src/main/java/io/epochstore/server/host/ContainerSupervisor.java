@@ -337,9 +337,9 @@ final class ContainerSupervisor {
         applyAssignment();
     }
 
-    /** Without evidence, the store may have been restored, and only a listing shows whether its buckets differ in age. */
+    /** Without a committed position, the store may have been restored, and only a listing shows whether its buckets differ in age. */
     private TakeoverHint prepareStore(Container container, TakeoverHint hint) {
-        if (hint.isEvidence()) {
+        if (hint.isCommitted()) {
             return hint;
         }
         try {

@@ -28,7 +28,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Tells a cluster's store from a copy when no member runs. A founder on an old copy would serve the containers that are
+ * Tells a cluster's store from a copy when no member runs. A bootstrap node on an old copy would serve the containers that are
  * not behind, after which neither store would have every acknowledged append. Thread-safe; all methods block.
  */
 final class CopyCheck {
@@ -60,13 +60,13 @@ final class CopyCheck {
     StoreIdentity.Builder verifyStore(ClusterView view) {
         StoreIdentity.Builder identity = view.assignment().getStoreIdentity().toBuilder();
         List<Long> creationTimes = readCreationTimes();
-        boolean hasEvidence = view.assignment().hasStoreIdentity();
-        boolean hasRecordedOrigin = hasEvidence && !isCopy(identity, creationTimes);
+        boolean hasPositions = view.assignment().hasStoreIdentity();
+        boolean hasRecordedOrigin = hasPositions && !isCopy(identity, creationTimes);
         List<Integer> restoredBuckets = findRestoresToVerify(view);
         UUID storeId = establishStoreId(view, status -> {
             boolean mayBeOutdated = status.needsAcceptance() || !restoredBuckets.isEmpty();
-            if (!hasEvidence) {
-                verifyWithoutEvidence(view, mayBeOutdated);
+            if (!hasPositions) {
+                verifyWithoutPositions(view, mayBeOutdated);
             } else if (!hasRecordedOrigin || mayBeOutdated || !isRecordedStore(view, status.owner())) {
                 verifyCompleteCopy(view);
                 identity.clearCreationTimesMillis().clearEndpointHashes();
@@ -82,7 +82,7 @@ final class CopyCheck {
     }
 
     /**
-     * Adds what {@code view} lacks about the store of this node, which has joined its founder. Returns false if the
+     * Adds what {@code view} lacks about the store of this node, which has joined its bootstrap node. Returns false if the
      * assignment has changed since {@code view}.
      */
     boolean tryRecordStore(ClusterView view, UUID storeId) {
@@ -148,10 +148,10 @@ final class CopyCheck {
                 && owner.matchesStoreId(storeId.isEmpty() ? null : UUID.fromString(storeId));
     }
 
-    /** An assignment that nodes of format 1 have left has no evidence, but its hints name epochs that the store must have. */
-    private void verifyWithoutEvidence(ClusterView view, boolean mayBeOutdated) {
+    /** An assignment that nodes of format 1 have left has no committed position, but its hints name epochs that the store must have. */
+    private void verifyWithoutPositions(ClusterView view, boolean mayBeOutdated) {
         if (mayBeOutdated) {
-            throw newCopyError("this ZooKeeper has no evidence against which to check it");
+            throw newCopyError("this ZooKeeper has no committed position against which to check it");
         }
         List<String> epochKeys = IntStream.range(0, view.assignment().getContainersCount())
                 .filter(containerId -> view.getContainer(containerId).getHint().getEpoch() > 0)
@@ -167,7 +167,7 @@ final class CopyCheck {
         });
         if (!epochKeys.isEmpty() && !context.ownership().isWhereFormatted()) {
             throw newCopyError(
-                    "it is not where it was formatted, or that endpoint does not answer, and nodes of format 1 have left no evidence");
+                    "it is not where it was formatted, or that endpoint does not answer, and nodes of format 1 have left no committed positions");
         }
     }
 
@@ -215,7 +215,7 @@ final class CopyCheck {
         verifyContainers(view, RuntimeException.class);
     }
 
-    /** Recovers each container against its evidence, and refuses the store for a failure of {@code refusedType}. */
+    /** Recovers each container against its committed position, and refuses the store for a failure of {@code refusedType}. */
     private void verifyContainers(ClusterView view, Class<? extends RuntimeException> refusedType) {
         ObjectStore allBuckets = context.directory().openRetryingStore();
         var budget = new TakeoverBudget(RECOVERY_BUDGET_BYTES);
@@ -225,7 +225,7 @@ final class CopyCheck {
         Parallel.forEach(
                 context.getScheduler(), "verify-claim", MAX_CONCURRENT_RECOVERIES, containerIds, containerId -> {
                     TakeoverHint hint = context.coordinator().readCommittedPosition(containerId, view);
-                    if (!hint.isEvidence()) {
+                    if (!hint.isCommitted()) {
                         return;
                     }
                     var containerStore = new ContainerStore(

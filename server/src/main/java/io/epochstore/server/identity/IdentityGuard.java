@@ -112,11 +112,11 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
         });
         startTask("identity-join", () -> {
             awaitVerification();
-            // A founder must first read a restored bucket, to verify that it is complete.
+            // A bootstrap node must first read a restored bucket, to verify that it is complete.
             context.directory().setRestorePolicy(restoredBucketCheck);
             verified.set(true);
             onVerified.run();
-            startPeriodicTask("identity-founder", EnsembleArbiter.POLL_INTERVAL, this::followFounder);
+            startPeriodicTask("identity-bootstrap-node", EnsembleArbiter.POLL_INTERVAL, this::followBootstrapNode);
             startPeriodicTask("identity-ensemble", EnsembleArbiter.POLL_INTERVAL, this::retainStore);
             context.directory()
                     .getRecord()
@@ -157,7 +157,7 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
             throw new IdentityConflictException(conflict.orElse("another cluster uses the store"));
         }
         StoreIdentity attributes = copyCheck.establishAttributes(view);
-        // A container that has lost its evidence finds this record, and is imported before it opens.
+        // A container that has lost its committed position finds this record, and is imported before it opens.
         new ImportRecords(context.createStripedStore(), context.clusterId())
                 .append(context.environment().random().nextLong(1, Long.MAX_VALUE));
         operations.acceptRestore(attributes, findings.unreachable(), expectedVersion);
@@ -230,8 +230,8 @@ public final class IdentityGuard implements MeterBinder, AutoCloseable {
         }
     }
 
-    /** A node that started while this one had no session and gave no answer has become the founder. */
-    private void followFounder() {
+    /** A node that started while this one had no session and gave no answer has become the bootstrap node. */
+    private void followBootstrapNode() {
         if (!joinCheck.hasJoined(context.coordinator().getView())) {
             var _ = joinCheck.tryJoin();
         }

@@ -15,8 +15,8 @@ import java.util.List;
 /**
  * Establishes that this node and the members of its cluster use the same buckets.
  *
- * <p>The first node of a stopped cluster becomes its <em>founder</em>, by a compare-and-set of the assignment. Every
- * other node joins after a node that has joined that founder has read a new object of the joining node. The direction
+ * <p>The first node of a stopped cluster becomes its <em>bootstrap node</em>, by a compare-and-set of the assignment. Every
+ * other node joins after a node that has joined that bootstrap node has read a new object of the joining node. The direction
  * matters: a copy that is refreshed continuously has every object of the original.
  */
 final class JoinCheck {
@@ -27,8 +27,8 @@ final class JoinCheck {
     private final JoinTransport transport;
     private final CopyCheck copyCheck;
 
-    /** The incarnation of the founder whose buckets this node uses, or 0. */
-    private volatile long joinedFounder;
+    /** The incarnation of the bootstrap node whose buckets this node uses, or 0. */
+    private volatile long joinedBootstrapNode;
 
     /** Confined to the task that calls {@link #tryJoin}. */
     private int absentCount;
@@ -40,11 +40,11 @@ final class JoinCheck {
     }
 
     boolean hasJoined(ClusterView view) {
-        return view.assignment().hasStoreIdentity() && getFounder(view) == joinedFounder;
+        return view.assignment().hasStoreIdentity() && getBootstrapNode(view) == joinedBootstrapNode;
     }
 
     /**
-     * Makes one attempt, and returns whether this node has joined the current founder. Blocks.
+     * Makes one attempt, and returns whether this node has joined the current bootstrap node. Blocks.
      *
      * @throws WrongStoreException if a running member uses other buckets
      * @throws IdentityConflictException if no member runs, and the buckets may lack what the cluster has served
@@ -52,17 +52,17 @@ final class JoinCheck {
     boolean tryJoin() {
         ClusterView view = context.readFreshView();
         if (!view.assignment().hasStoreIdentity()) {
-            return tryBecomeFounder(0);
+            return tryBecomeBootstrapNode(0);
         }
-        Outcome outcome = sharesBuckets(getFounder(view))
+        Outcome outcome = sharesBuckets(getBootstrapNode(view))
                 ? Outcome.PRESENT
                 : new JoinVerification(context, transport, view).verifyNewObject();
         if (outcome == Outcome.PRESENT) {
             absentCount = 0;
-            joinedFounder = getFounder(view);
+            joinedBootstrapNode = getBootstrapNode(view);
             return true;
         }
-        // A node whose object was absent must not become the founder because its verifier has stopped since.
+        // A node whose object was absent must not become the bootstrap node because its verifier has stopped since.
         boolean absent = outcome == Outcome.ABSENT || (outcome == Outcome.NO_VERIFIER && absentCount > 0);
         if (absent && ++absentCount >= MAX_ABSENT_COUNT) {
             throw new WrongStoreException(
@@ -70,13 +70,13 @@ final class JoinCheck {
                             + context.clusterId() + ": the running nodes do not see the objects that this node creates."
                             + " Correct the setting 'store', or give the copy its own ZooKeeper");
         }
-        return !absent && outcome == Outcome.NO_VERIFIER && tryBecomeFounder(getFounder(view));
+        return !absent && outcome == Outcome.NO_VERIFIER && tryBecomeBootstrapNode(getBootstrapNode(view));
     }
 
     /** Reads the object of a joining node in every bucket. Blocks; thread-safe. */
     VerifyJoinResponse.Result verifyJoin(VerifyJoinRequest request) {
         checkArgument(ProbeObjects.isProbeKey(request.getKey()), "the key is not that of a probe object");
-        if (!sharesBuckets(request.getFounder())) {
+        if (!sharesBuckets(request.getBootstrapNode())) {
             return VerifyJoinResponse.Result.NOT_JOINED;
         }
         List<Boolean> present = Parallel.map(
@@ -88,17 +88,18 @@ final class JoinCheck {
         return present.contains(false) ? VerifyJoinResponse.Result.ABSENT : VerifyJoinResponse.Result.PRESENT;
     }
 
-    /** A founder may be asked before it has learned the result of its compare-and-set. */
-    private boolean sharesBuckets(long founder) {
-        return founder == joinedFounder || founder == context.self().getIncarnation();
+    /** A bootstrap node may be asked before it has learned the result of its compare-and-set. */
+    private boolean sharesBuckets(long bootstrapNode) {
+        return bootstrapNode == joinedBootstrapNode
+                || bootstrapNode == context.self().getIncarnation();
     }
 
-    private boolean tryBecomeFounder(long previousFounder) {
+    private boolean tryBecomeBootstrapNode(long previousBootstrapNode) {
         ClusterView view = context.readFreshView();
-        if (getFounder(view) != previousFounder) {
+        if (getBootstrapNode(view) != previousBootstrapNode) {
             return false;
         }
-        StoreIdentity.Builder identity = copyCheck.verifyStore(view).setFounder(context.self());
+        StoreIdentity.Builder identity = copyCheck.verifyStore(view).setBootstrapNode(context.self());
         // A copy of ZooKeeper's data has the id of its original, whose nodes may be writing in the same added buckets.
         if (!view.assignment().hasStoreIdentity()
                 || AddedBucketArbiters.hasAddedBuckets(context.directory().getRecord())) {
@@ -108,11 +109,11 @@ final class JoinCheck {
         if (!context.getScheduler().await(context.coordinator().compareAndSetAssignment(view, next.build()))) {
             return false;
         }
-        joinedFounder = context.self().getIncarnation();
+        joinedBootstrapNode = context.self().getIncarnation();
         return true;
     }
 
-    private static long getFounder(ClusterView view) {
-        return view.assignment().getStoreIdentity().getFounder().getIncarnation();
+    private static long getBootstrapNode(ClusterView view) {
+        return view.assignment().getStoreIdentity().getBootstrapNode().getIncarnation();
     }
 }

@@ -30,7 +30,7 @@ final class JoinVerification {
 
     private final IdentityContext context;
     private final JoinTransport transport;
-    private final long founder;
+    private final long bootstrapNode;
     private final List<Member> verifiers;
     private final List<Call> calls = new ArrayList<>();
 
@@ -49,11 +49,12 @@ final class JoinVerification {
     JoinVerification(IdentityContext context, JoinTransport transport, ClusterView view) {
         this.context = context;
         this.transport = transport;
-        this.founder = view.assignment().getStoreIdentity().getFounder().getIncarnation();
+        this.bootstrapNode =
+                view.assignment().getStoreIdentity().getBootstrapNode().getIncarnation();
         SequencedSet<Member> candidates = new LinkedHashSet<>();
         view.findMember(view.assignment().getController()).ifPresent(candidates::add);
         view.getLiveMembers().forEach(entry -> candidates.add(entry.getMember()));
-        candidates.add(view.assignment().getStoreIdentity().getFounder());
+        candidates.add(view.assignment().getStoreIdentity().getBootstrapNode());
         candidates.addAll(new TreeMap<>(view.registrations()).values());
         candidates.remove(context.self());
         this.verifiers = List.copyOf(candidates);
@@ -65,7 +66,7 @@ final class JoinVerification {
             forEachBucket(bucket -> bucket.create(
                     key, Unpooled.wrappedBuffer(context.self().getNodeIdBytes().toByteArray())));
             return askVerifiers(VerifyJoinRequest.newBuilder()
-                    .setFounder(founder)
+                    .setBootstrapNode(bootstrapNode)
                     .setKey(key)
                     .build());
         } finally {

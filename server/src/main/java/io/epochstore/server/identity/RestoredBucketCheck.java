@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
 
 /**
- * Keeps a member from an added bucket whose restore nobody has accepted. The {@link CopyCheck} of a founder misses a bucket
+ * Keeps a member from an added bucket whose restore nobody has accepted. The {@link CopyCheck} of a bootstrap node misses a bucket
  * that is unreachable then, or is restored later. Thread-safe.
  */
 final class RestoredBucketCheck implements RestorePolicy {

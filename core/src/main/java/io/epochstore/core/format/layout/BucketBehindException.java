@@ -4,8 +4,8 @@ package io.epochstore.core.format.layout;
 public final class BucketBehindException extends CorruptObjectException {
     private static final long serialVersionUID = 1;
 
-    /** Creates the exception; {@code evidence} says what the owner reported. */
-    public BucketBehindException(ChunkKey key, String evidence) {
-        super(key.format(), evidence + ", so the bucket is behind or has lost an object", Condition.MISSING);
+    /** Creates the exception; {@code report} says what the owner reported. */
+    public BucketBehindException(ChunkKey key, String report) {
+        super(key.format(), report + ", so the bucket is behind or has lost an object", Condition.MISSING);
     }
 }

@@ -52,7 +52,7 @@ class LostTailTest {
 
     /** What a killed owner has acknowledged: {@code length} appends of one byte, each in its own log chunk. */
     private record CrashedOwner(
-            long segmentId, int length, TakeoverHint evidence, LogKey logEnd, JournalKey journalEnd) {}
+            long segmentId, int length, TakeoverHint committed, LogKey logEnd, JournalKey journalEnd) {}
 
     private static CrashedOwner appendAndCrash(RepairCluster cluster, int length, boolean checkpointsEachAppend) {
         if (!checkpointsEachAppend) {
@@ -78,11 +78,11 @@ class LostTailTest {
 
     private static CrashedOwner crashOwner(
             RepairCluster cluster, RepairCluster.Node owner, long segmentId, int length) {
-        TakeoverHint evidence = owner.container().getStatus().hint();
+        TakeoverHint committed = owner.container().getStatus().hint();
         owner.process().kill();
         cluster.sleepMillis(1000);
         ContainerInspector.Version version = cluster.recoverVersion();
-        return new CrashedOwner(segmentId, length, evidence, version.getLogEnd(), version.getJournalEnd());
+        return new CrashedOwner(segmentId, length, committed, version.getLogEnd(), version.getJournalEnd());
     }
 
     /** Returns the stored keys, in all buckets, of the {@code count} slots before {@code end}. */
@@ -127,7 +127,7 @@ class LostTailTest {
     }
 
     @Test
-    void repairOfAnotherObjectLeavesTheEvidenceInEffect() {
+    void repairOfAnotherObjectLeavesTheCommittedPositionInEffect() {
         runScenario(0, cluster -> {
             CrashedOwner owner = appendAndCrash(cluster, 5, /* checkpointsEachAppend= */ false);
             SystemChunkKey firstLost = loseSlots(cluster, owner.logEnd(), 3, 0);
@@ -137,28 +137,28 @@ class LostTailTest {
             }
 
             assertThat(cluster.runRepair()).isNotEmpty();
-            assertTakeoverReports(cluster, owner.evidence(), firstLost);
+            assertTakeoverReports(cluster, owner.committed(), firstLost);
 
             assertThat(cluster.runRepair(List.of(firstLost))).hasSize(1);
             assertThat(cluster.runRepair(List.of(firstLost))).isEmpty();
-            assertSegmentIsSuspended(cluster, owner.evidence(), owner.segmentId());
+            assertSegmentIsSuspended(cluster, owner.committed(), owner.segmentId());
             assertThat(cluster.runFsck().problems()).isEmpty();
         });
     }
 
     @Test
-    void repairOfTheFirstOfSeveralLostChunksSatisfiesTheEvidence() {
+    void repairOfTheFirstOfSeveralLostChunksSatisfiesTheCommittedPosition() {
         runScenario(0, cluster -> {
             CrashedOwner owner = appendAndCrash(cluster, 5, /* checkpointsEachAppend= */ false);
 
             cluster.runRepair(List.of(loseSlots(cluster, owner.logEnd(), 3, 0)));
 
-            assertSegmentIsSuspended(cluster, owner.evidence(), owner.segmentId());
+            assertSegmentIsSuspended(cluster, owner.committed(), owner.segmentId());
         });
     }
 
     @Test
-    void repairOfAPipelinedChunkSatisfiesTheEvidence() {
+    void repairOfAPipelinedChunkSatisfiesTheCommittedPosition() {
         runScenario(0, cluster -> {
             RepairCluster.Node owner = cluster.startServingNode();
             Container container = owner.container();
@@ -176,7 +176,7 @@ class LostTailTest {
             cluster.sleepMillis(300);
             release.complete(null);
             cluster.await(CompletableFuture.allOf(creation, append));
-            TakeoverHint evidence = container.getStatus().hint();
+            TakeoverHint committed = container.getStatus().hint();
             owner.process().kill();
             cluster.store.setFaultInjector(_ -> new StoreFault.None());
             cluster.sleepMillis(1000);
@@ -191,19 +191,19 @@ class LostTailTest {
             cluster.commitDecision(
                     new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false));
 
-            assertSegmentIsOpen(cluster, evidence, segmentId, 1);
+            assertSegmentIsOpen(cluster, committed, segmentId, 1);
         });
     }
 
     @Test
-    void repairOfTheLastCheckpointRecordSatisfiesTheEvidence() {
+    void repairOfTheLastCheckpointRecordSatisfiesTheCommittedPosition() {
         runScenario(0, cluster -> {
             CrashedOwner owner = appendAndCrash(cluster, 1, /* checkpointsEachAppend= */ true);
             corruptCheckpointRecords(cluster, owner, /* includesRepetitions= */ false);
 
             assertThat(cluster.runRepair()).isNotEmpty();
 
-            assertSegmentIsOpen(cluster, owner.evidence(), owner.segmentId(), 1);
+            assertSegmentIsOpen(cluster, owner.committed(), owner.segmentId(), 1);
         });
     }
 
@@ -403,7 +403,7 @@ class LostTailTest {
 
             assertThat(cluster.runRepair()).isNotEmpty();
             assertThat(cluster.await(
-                            cluster.startNode(owner.evidence()).container().getSegmentInfo(owner.segmentId())))
+                            cluster.startNode(owner.committed()).container().getSegmentInfo(owner.segmentId())))
                     .returns((long) owner.length(), SegmentInfo::length);
         });
     }
@@ -422,7 +422,7 @@ class LostTailTest {
             assertFsckReports(cluster, firstLost);
             assertThat(cluster.runRepair()).singleElement().matches(RepairReport::segmentsMayBeMissing);
             assertThat(cluster.await(
-                            cluster.startNode(owner.evidence()).container().getSegmentInfo(owner.segmentId())))
+                            cluster.startNode(owner.committed()).container().getSegmentInfo(owner.segmentId())))
                     .returns(true, SegmentInfo::suspended)
                     .satisfies(info -> assertThat(info.length())
                             .isBetween(
@@ -479,7 +479,7 @@ class LostTailTest {
 
             cluster.runRepair(hasMarker ? List.of() : List.of(firstLost));
 
-            fixture.owner = cluster.startNode(owner.evidence());
+            fixture.owner = cluster.startNode(owner.committed());
             cluster.waitForState(fixture.owner, ContainerStatus.State.SERVING);
             assertThat(cluster.await(fixture.owner.container().getSegmentInfo(sealedId)))
                     .returns("sealed", SegmentInfo::name)
@@ -504,7 +504,7 @@ class LostTailTest {
                         cluster.runRepair(List.of(firstLost));
                     }
 
-                    RepairCluster.Node node = cluster.startNode(owner.evidence());
+                    RepairCluster.Node node = cluster.startNode(owner.committed());
                     cluster.waitForState(node, ContainerStatus.State.SERVING);
                     assertThat(cluster.readText(node.container(), owner.segmentId(), 0, Long.MAX_VALUE))
                             .as("after the loss of %s records", lostCount)
@@ -516,11 +516,11 @@ class LostTailTest {
     void repairWithoutAReportedKeyUsesTheCheckpointsOfAShortLostJournalTail() {
         RepairTest.runScenario((cluster, fixture) -> {
             fixture.collectGarbage();
-            TakeoverHint evidence = loseRecordsOfCheckpoints(fixture, 1).evidence();
+            TakeoverHint committed = loseRecordsOfCheckpoints(fixture, 1).committed();
 
             assertThat(cluster.runRepair()).singleElement().returns(List.of(), RepairReport::lostRanges);
 
-            fixture.owner = cluster.startNode(evidence);
+            fixture.owner = cluster.startNode(committed);
             cluster.waitForState(fixture.owner, ContainerStatus.State.SERVING);
             assertThat(fixture.getInfo().name()).isEqualTo("truck");
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
@@ -651,7 +651,7 @@ class LostTailTest {
 
             assertThat(cluster.runRepair()).anyMatch(RepairReport::segmentsMayBeMissing);
 
-            assertSegmentIsSuspended(cluster, owner.evidence(), owner.segmentId());
+            assertSegmentIsSuspended(cluster, owner.committed(), owner.segmentId());
         });
     }
 
@@ -678,7 +678,7 @@ class LostTailTest {
             corruptCheckpointRecords(cluster, owner, includesRepetitions);
             loseSlots(cluster, owner.logEnd(), 1, 0);
             assertThat(cluster.runRepair()).isNotEmpty();
-            boolean reusesOffsets = reusesOffsets(cluster, owner, owner.evidence());
+            boolean reusesOffsets = reusesOffsets(cluster, owner, owner.committed());
 
             assertThat(reusesOffsets).isFalse();
         });

@@ -1,4 +1,4 @@
-/* Confirmed claims as evidence of a copied bucket. Nodes 0 and 1 use the original, which loses
+/* Confirmed claims as proof of a copied bucket. Nodes 0 and 1 use the original, which loses
  * nothing except by an accepted restore. Node 2 uses a copy, which may be refreshed from the original at any time.
  * A node joins only after the controller has read, in the original, a new object that the node created.
  * Each UNSAFE_* flag removes one rule of the server and must violate an assertion.
@@ -47,7 +47,7 @@ end:
   :: d_step { known.epoch > zookeeper.epoch -> ASSIGN(zookeeper, known) }
   :: d_step { ASSIGN(known, zookeeper) }
   :: atomic { RECORD(store, known.epoch) != known.attempt_id &&
-#ifndef UNSAFE_EVIDENCE_SURVIVES_RESTORE
+#ifndef UNSAFE_POSITION_SURVIVES_RESTORE
        known.restore_count == restore_count &&
 #endif
        known.epoch > 0 -> assert(store == COPY); break }    /* the node stops serving */

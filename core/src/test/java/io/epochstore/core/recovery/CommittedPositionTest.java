@@ -19,16 +19,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ClaimEvidenceTest {
-    private static void assertRefusedWithoutWrites(TakeoverFixture fixture, TakeoverHint evidence, String expectedKey) {
+class CommittedPositionTest {
+    private static void assertRefusedWithoutWrites(
+            TakeoverFixture fixture, TakeoverHint committed, String expectedKey) {
         Set<String> storedKeys = Set.copyOf(fixture.getObjects().keySet());
         for (Consumer<TestNode> step : List.<Consumer<TestNode>>of(
-                node -> node.prefetch(evidence),
-                node -> node.recoverReadOnly(evidence),
-                node -> node.claim(evidence),
+                node -> node.prefetch(committed),
+                node -> node.recoverReadOnly(committed),
+                node -> node.claim(committed),
                 node -> {
                     node.recoverReadOnly(TakeoverHint.NONE);
-                    node.claim(evidence);
+                    node.claim(committed);
                 })) {
             assertThatThrownBy(() -> step.accept(fixture.startNode("contender")))
                     .isInstanceOf(BucketBehindException.class)
@@ -40,9 +41,9 @@ class ClaimEvidenceTest {
     @Test
     void emptyBucketIsRefused() {
         runScenario(1, fixture -> {
-            TakeoverHint evidence = fixture.startOwner("owner").getEvidence();
+            TakeoverHint committed = fixture.startOwner("owner").getCommittedPosition();
             fixture.getObjects().clear();
-            assertRefusedWithoutWrites(fixture, evidence, "c7/epoch/E1");
+            assertRefusedWithoutWrites(fixture, committed, "c7/epoch/E1");
         });
     }
 
@@ -56,10 +57,10 @@ class ClaimEvidenceTest {
             Map<String, byte[]> original = Map.copyOf(fixture.getObjects());
             fixture.getObjects().keySet().retainAll(copiedKeys);
 
-            assertRefusedWithoutWrites(fixture, owner.getEvidence(), "c7/epoch/E2");
+            assertRefusedWithoutWrites(fixture, owner.getCommittedPosition(), "c7/epoch/E2");
 
             fixture.getObjects().putAll(original);
-            assertThat(countOperations(fixture.startNode("third").claim(owner.getEvidence())))
+            assertThat(countOperations(fixture.startNode("third").claim(owner.getCommittedPosition())))
                     .isEqualTo(5);
         });
     }
@@ -68,10 +69,10 @@ class ClaimEvidenceTest {
     void recordWithAnotherAttemptIdIsRefusedEvenBelowALaterEpoch() {
         runScenario(3, fixture -> {
             fixture.startOwner("first");
-            var evidence = new TakeoverHint(1, 0, 0, new UUID(0, 1));
-            assertRefusedWithoutWrites(fixture, evidence, "c7/epoch/E1");
+            var committed = new TakeoverHint(1, 0, 0, new UUID(0, 1));
+            assertRefusedWithoutWrites(fixture, committed, "c7/epoch/E1");
             fixture.startOwner("second");
-            assertRefusedWithoutWrites(fixture, evidence, "c7/epoch/E1");
+            assertRefusedWithoutWrites(fixture, committed, "c7/epoch/E1");
         });
     }
 
@@ -81,7 +82,7 @@ class ClaimEvidenceTest {
             TestNode owner = fixture.startOwner("owner");
             owner.appendSerially(5);
             fixture.deleteObject(TakeoverFixture.getLogKey(1, 4));
-            assertRefusedWithoutWrites(fixture, owner.getEvidence(), "c7/E1/log/O4");
+            assertRefusedWithoutWrites(fixture, owner.getCommittedPosition(), "c7/E1/log/O4");
         });
     }
 
@@ -92,7 +93,7 @@ class ClaimEvidenceTest {
             owner.writeJournalRecords(3);
             fixture.deleteObject(TakeoverFixture.getJournalKey(1, 2));
             fixture.deleteObject(TakeoverFixture.getJournalKey(1, 3));
-            assertRefusedWithoutWrites(fixture, owner.getEvidence(), "c7/E1/journal/O2");
+            assertRefusedWithoutWrites(fixture, owner.getCommittedPosition(), "c7/E1/journal/O2");
         });
     }
 
@@ -106,7 +107,7 @@ class ClaimEvidenceTest {
             IntStream.range(0, laterEpochCount)
                     .forEach(_ -> fixture.startNode("other-cluster").claimWithoutServing());
 
-            assertRefusedWithoutWrites(fixture, owner.getEvidence(), "c7/E1/log/O4");
+            assertRefusedWithoutWrites(fixture, owner.getCommittedPosition(), "c7/E1/log/O4");
         });
     }
 
@@ -119,18 +120,18 @@ class ClaimEvidenceTest {
             fixture.deleteObject(TakeoverFixture.getJournalKey(1, 3));
             fixture.startOwner("other-cluster");
 
-            assertRefusedWithoutWrites(fixture, owner.getEvidence(), "c7/E1/journal/O2");
+            assertRefusedWithoutWrites(fixture, owner.getCommittedPosition(), "c7/E1/journal/O2");
         });
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"c7/epoch/E1", "c7/epoch/E2"})
-    void wrong404sDoNotVoidTheEvidenceOfAnEarlierEpoch(String hiddenKey) {
+    void wrong404sDoNotVoidTheCommittedPositionOfAnEarlierEpoch(String hiddenKey) {
         runScenario(10, fixture -> {
-            UUID attemptId = fixture.startOwner("first").getEvidence().attemptId();
+            UUID attemptId = fixture.startOwner("first").getCommittedPosition().attemptId();
             fixture.startOwner("second");
             fixture.startOwner("third");
-            TakeoverHint evidence = hiddenKey.endsWith("E1")
+            TakeoverHint committed = hiddenKey.endsWith("E1")
                     ? new TakeoverHint(1, 0, 0, new UUID(0, 1))
                     : new TakeoverHint(1, 0, 1, attemptId);
             var readCount = new AtomicInteger();
@@ -138,7 +139,7 @@ class ClaimEvidenceTest {
                     ? new StoreFault.ReportAbsent()
                     : new StoreFault.None());
 
-            assertThatThrownBy(() -> fixture.startNode("contender").claim(evidence))
+            assertThatThrownBy(() -> fixture.startNode("contender").claim(committed))
                     .isInstanceOf(BucketBehindException.class);
         });
     }
@@ -146,8 +147,8 @@ class ClaimEvidenceTest {
     @Test
     void lostRecordBelowALaterEpochStopsNothing() {
         runScenario(7, fixture -> {
-            List<TakeoverHint> evidence = IntStream.range(0, 12)
-                    .mapToObj(_ -> fixture.startOwner("owner").getEvidence())
+            List<TakeoverHint> committed = IntStream.range(0, 12)
+                    .mapToObj(_ -> fixture.startOwner("owner").getCommittedPosition())
                     .toList();
             // The search without a hint probes epochs 1 to 8, and then 16.
             fixture.getObjects().remove("c7/epoch/E8");
@@ -157,7 +158,7 @@ class ClaimEvidenceTest {
                             .epoch())
                     .isEqualTo(13);
             assertThat(fixture.startNode("last")
-                            .claim(evidence.get(7))
+                            .claim(committed.get(7))
                             .journal()
                             .epoch())
                     .isEqualTo(14);
@@ -165,15 +166,15 @@ class ClaimEvidenceTest {
     }
 
     @Test
-    void evidenceOfCollectedSlotsAndEarlierEpochsIsAccepted() {
+    void positionsOfCollectedSlotsAndEarlierEpochsAreAccepted() {
         runScenario(6, fixture -> {
             TestNode owner = fixture.startOwner("owner");
             owner.appendSerially(5);
-            TakeoverHint evidence = owner.getEvidence();
+            TakeoverHint committed = owner.getCommittedPosition();
             owner.publishCheckpoint();
             owner.deleteGarbage();
             for (String name : List.of("second", "third")) {
-                assertThat(countOperations(fixture.startNode(name).claim(evidence)))
+                assertThat(countOperations(fixture.startNode(name).claim(committed)))
                         .isEqualTo(5);
             }
         });
