@@ -260,7 +260,7 @@ class ForwardingAuthorizationTest {
     }
 
     /** Lists the prefixes of the caller's scope, and serves an unbounded read. */
-    private final class MockService extends SegmentServiceGrpc.SegmentServiceImplBase {
+    private static final class MockService extends SegmentServiceGrpc.SegmentServiceImplBase {
         @Override
         public void listSegments(ListSegmentsRequest request, StreamObserver<ListSegmentsResponse> responses) {
             ListSegmentsResponse.Builder page = ListSegmentsResponse.newBuilder();

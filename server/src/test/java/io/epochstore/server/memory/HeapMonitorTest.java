@@ -13,11 +13,12 @@ class HeapMonitorTest {
     @Test
     void fullCollectionReportsTheSpaceThatLiveDataLeaves() throws InterruptedException {
         BlockingQueue<Long> freeBytes = new LinkedBlockingQueue<>();
+        byte[] live = new byte[LIVE_BYTES];
         try (var _ = new HeapMonitor(freeBytes::add)) {
-            byte[] live = new byte[LIVE_BYTES];
             System.gc();
 
             assertThat(freeBytes.take()).isLessThan(Runtime.getRuntime().maxMemory() * 3 / 4 - LIVE_BYTES);
+        } finally {
             Reference.reachabilityFence(live);
         }
     }
