@@ -29,5 +29,10 @@
       <groupId>org.xerial.snappy</groupId>
       <artifactId>snappy-java</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-simulator</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -41,6 +41,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -199,7 +200,7 @@ class KafkaNodeTest {
     }
 
     @Test
-    void partitionRefusesBatchesAfterANativeAppend() throws Exception {
+    void partitionRefusesBatchesAndStatesNoEndAfterANativeAppend() throws Exception {
         TopicPartition partition = clients.createTopic("native", 1, Map.of()).getFirst();
         try (var producer = clients.createProducer(Map.of());
                 var consumer = clients.createConsumer(List.of(partition), Map.of())) {
@@ -215,6 +216,8 @@ class KafkaNodeTest {
             assertThat(pollRecords(consumer, 1))
                     .extracting(ConsumerRecord::value)
                     .containsExactly("first");
+            assertThatThrownBy(() -> consumer.endOffsets(List.of(partition), Duration.ofSeconds(1)))
+                    .isInstanceOf(TimeoutException.class);
         }
     }
 

@@ -50,8 +50,6 @@ final class FetchOperation {
     /** Ends the current wait. */
     private volatile CompletableFuture<Void> wakeUp = new CompletableFuture<>();
 
-    private final Runnable waker = () -> wakeUp.complete(null);
-
     /** One partition of the request. */
     private static final class Item {
         final String topicName;
@@ -138,6 +136,7 @@ final class FetchOperation {
 
     /** A partition whose state is still loading counts as empty, so that a takeover of one container delays no other. */
     private void waitForRecords(Deadline deadline) {
+        Runnable waker = this::endWait;
         Futures.addListener(request.getDisconnection(), waker);
         items.forEach(item -> item.partition.addWaiter(waker));
         try {
@@ -150,6 +149,10 @@ final class FetchOperation {
         } finally {
             items.forEach(item -> item.partition.removeWaiter(waker));
         }
+    }
+
+    private void endWait() {
+        wakeUp.complete(null);
     }
 
     private boolean needsMoreRecords() {
@@ -189,6 +192,9 @@ final class FetchOperation {
         try {
             Partition.State state = Futures.getCompleted(load);
             PartitionTail tail = state.tail();
+            if (offset >= tail.endOffset()) {
+                item.partition.checkEndIsProved(state);
+            }
             if (offset < 0 || offset > tail.endOffset()) {
                 throw new OffsetOutOfRangeException(
                         "offset " + offset + " is outside the range 0 to " + tail.endOffset());
@@ -207,7 +213,7 @@ final class FetchOperation {
     private CompletableFuture<Partition.State> startLoad(Item item, CompletableFuture<Partition.State> load) {
         item.load = load;
         if (!load.isDone()) {
-            Futures.addListener(load, waker);
+            Futures.addListener(load, this::endWait);
         }
         return load;
     }

@@ -72,8 +72,7 @@ record ListOffsetsHandler(BrokerContext context) {
     private static ListOffsetsPartitionResponse findOffset(
             PartitionReader reader, long timestamp, ListOffsetsPartitionResponse answer) {
         if (timestamp == LATEST) {
-            return answer.setOffset(
-                    reader.await(reader.partition().readState()).tail().endOffset());
+            return answer.setOffset(reader.findEndOffset());
         }
         if (timestamp == EARLIEST) {
             return answer.setOffset(reader.findStartOffset());

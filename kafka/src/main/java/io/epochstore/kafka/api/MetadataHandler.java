@@ -169,10 +169,13 @@ record MetadataHandler(BrokerContext context) {
             Request request, Topic topic, Map<String, ClusterMap.Broker> brokers, MetadataResponseTopic answer) {
         request.chargeHeap((long) topic.partitionCount() * PARTITION_BYTES);
         for (int index = 0; index < topic.partitionCount(); index++) {
-            List<Integer> replicas =
-                    context.cluster().findOwnerId(topic.getSegmentName(index)).map(brokers::get).stream()
-                            .map(ClusterMap.Broker::id)
-                            .toList();
+            List<Integer> replicas = context
+                    .cluster()
+                    .findOwner(topic.getSegmentName(index))
+                    .map(owner -> brokers.get(owner.getNodeId()))
+                    .stream()
+                    .map(ClusterMap.Broker::id)
+                    .toList();
             answer.partitions()
                     .add(new MetadataResponsePartition()
                             .setPartitionIndex(index)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.primitives.Longs;
+import io.epochstore.core.api.AttributeScan;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.runtime.Environment;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +46,23 @@ public final class Partition {
     private long confirmedNanos;
     private @Nullable CompletableFuture<State> refresh;
 
-    /** The segment and the tail at one instant. */
-    public record State(long segmentId, long startPosition, long segmentLength, PartitionTail tail) {}
+    /**
+     * The segment and the tail at one instant.
+     *
+     * @param endProved false if a repair has suspended the segment, or if its length is not the end of its last batch
+     */
+    public record State(long segmentId, long startPosition, PartitionTail tail, boolean endProved) {
+        static State decode(AttributeScan scan) {
+            SegmentInfo segment = scan.segment();
+            PartitionTail tail =
+                    scan.findFirstValue().map(PartitionTail::decode).orElse(PartitionTail.EMPTY);
+            return new State(
+                    segment.segmentId(),
+                    segment.startOffset(),
+                    tail,
+                    !segment.suspended() && segment.length() == tail.endPosition());
+        }
+    }
 
     Partition(
             Container container,
@@ -66,12 +83,17 @@ public final class Partition {
     public CompletableFuture<State> readState() {
         return resolveSegmentId()
                 .thenCompose(segmentId -> container.scanAttributes(segmentId, PartitionTail.KEY.toRange(), 1))
-                .thenApply(scan -> new State(
-                        scan.segment().segmentId(),
-                        scan.segment().startOffset(),
-                        scan.segment().length(),
-                        scan.findFirstValue().map(PartitionTail::decode).orElse(PartitionTail.EMPTY)))
+                .thenApply(State::decode)
                 .whenComplete((result, _) -> installState(result));
+    }
+
+    /** Throws unless an answer may state where the partition ends. A consumer that is told a wrong end resets its offset. */
+    public void checkEndIsProved(State current) {
+        if (!current.endProved()) {
+            throw new PolicyViolationException(
+                    "segment %s is suspended, or does not end with its last batch at %d; it was changed by another API or a repair"
+                            .formatted(segmentName, current.tail().endPosition()));
+        }
     }
 
     /** Returns a recent durable state. The future is incomplete only while no state is known. */
@@ -144,7 +166,7 @@ public final class Partition {
             confirmedNanos = environment.clock().nanoTime();
             if (durable != null
                     && state != null
-                    && durable.tail().endOffset() <= state.tail().endOffset()) {
+                    && durable.tail().endOffset() < state.tail().endOffset()) {
                 return;
             }
             state = durable;

@@ -62,6 +62,10 @@ public record PartitionReader(
         }
     }
 
+    public long findEndOffset() {
+        return getProvedEndOffset(await(partition.readState()));
+    }
+
     /** Returns the offset of the first retained record, or the end offset if there is none. */
     public long findStartOffset() {
         return retryAfterTruncation(await(partition.readState()), state -> {
@@ -70,7 +74,7 @@ public record PartitionReader(
             }
             return findBatch(state, state.startPosition(), BatchView.HEADER_BYTES, _ -> true)
                     .map(Location::baseOffset)
-                    .orElse(state.tail().endOffset());
+                    .orElseGet(() -> getProvedEndOffset(state));
         });
     }
 
@@ -88,7 +92,12 @@ public record PartitionReader(
                                 .map(location -> findRecordByTime(state, location, timestamp)));
     }
 
-    public <T> T await(CompletableFuture<T> future) {
+    private long getProvedEndOffset(Partition.State state) {
+        partition.checkEndIsProved(state);
+        return state.tail().endOffset();
+    }
+
+    private <T> T await(CompletableFuture<T> future) {
         if (!scheduler.awaitCompletion(future, Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS)))) {
             throw new TimeoutException("a read of segment " + partition.getSegmentName() + " timed out");
         }

@@ -9,6 +9,8 @@ import io.epochstore.core.api.AppendMetadata;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.AttributeUpdate;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.kafka.batch.BatchView;
@@ -29,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.PolicyViolationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,8 +158,10 @@ public final class PartitionWriter {
                 .thenCompose(
                         segmentId -> partition.getContainer().openWriters(List.of(new WriterKey(segmentId, WRITER_ID))))
                 .thenApply(outcomes -> outcomes.getFirst().getOrThrow())
-                .thenCompose(
-                        writer -> partition.readState().thenApply(state -> new Generation(writer, checkLength(state))));
+                .thenCompose(writer -> partition.readState().thenApply(state -> {
+                    partition.checkEndIsProved(state);
+                    return new Generation(writer, state);
+                }));
         executeAfter(
                 opened,
                 result -> {
@@ -171,18 +174,6 @@ public final class PartitionWriter {
                     opening = false;
                     failQueuedBatches(failure);
                 });
-    }
-
-    private Partition.State checkLength(Partition.State state) {
-        if (state.segmentLength() != state.tail().endPosition()) {
-            throw new PolicyViolationException(
-                    "segment %s has length %d, but its last batch ends at %d; it was changed by another API or a repair"
-                            .formatted(
-                                    partition.getSegmentName(),
-                                    state.segmentLength(),
-                                    state.tail().endPosition()));
-        }
-        return state;
     }
 
     /** Starts to load the state of an unknown producer, so that the loads of queued batches overlap. */
@@ -203,15 +194,23 @@ public final class PartitionWriter {
     }
 
     private void loadProducer(Generation current, ActiveProducer producer) {
-        AttributeRange range = new AttributeKey(PartitionTail.PRODUCER_NAMESPACE, producer.key.producerId()).toRange();
         executeAfter(
-                partition.getContainer().scanAttributes(current.state.segmentId(), range, 1),
-                scan -> {
-                    producer.state =
-                            scan.findFirstValue().map(ProducerState::decode).orElse(ProducerState.UNKNOWN);
+                readProducer(current.state.segmentId(), producer.key.producerId()),
+                state -> {
+                    producer.state = state;
                     applyQueuedBatches();
                 },
                 failure -> endGeneration(current, failure));
+    }
+
+    /** Reads the durable state linearizably. */
+    private CompletableFuture<ProducerState> readProducer(long segmentId, long producerId) {
+        AttributeRange range = new AttributeKey(PartitionTail.PRODUCER_NAMESPACE, producerId).toRange();
+        return partition
+                .getContainer()
+                .scanAttributes(segmentId, range, 1)
+                .thenApply(
+                        scan -> scan.findFirstValue().map(ProducerState::decode).orElse(ProducerState.UNKNOWN));
     }
 
     /** A state leaves its generation only when it is durable, so that a load after its eviction restores it. */
@@ -249,7 +248,7 @@ public final class PartitionWriter {
         }
     }
 
-    /** A retry waits for its original. A refusal also waits for proof that this node leads, since a client may treat it as fatal. */
+    /** A retry waits for its original. */
     private CompletableFuture<AppendReceipt> applyBatch(Generation current, PendingBatch pending) {
         BatchView batch = pending.batch;
         ActiveProducer producer = pending.producer;
@@ -265,9 +264,7 @@ public final class PartitionWriter {
             }
             Optional<ApiException> violation = state.findViolation(batch);
             if (violation.isPresent()) {
-                return current.lastAppend
-                        .thenCompose(_ -> partition.readState())
-                        .thenCompose(_ -> CompletableFuture.failedFuture(violation.get()));
+                return confirmRefusal(current, batch.getProducerId(), state, violation.get());
             }
             producer.state = state.appendBatch(batch, receipt);
             puts.add(new AttributeUpdate.Put(
@@ -277,10 +274,27 @@ public final class PartitionWriter {
         return submitAppend(current, batch, puts).thenApply(_ -> receipt);
     }
 
+    /**
+     * A client may treat {@code refusal} as fatal, and a generation that is fenced without knowing it has an outdated state. The
+     * refusal therefore stands only if {@code decidingState} is also the durable one.
+     */
+    private CompletableFuture<AppendReceipt> confirmRefusal(
+            Generation current, long producerId, ProducerState decidingState, ApiException refusal) {
+        long segmentId = current.state.segmentId();
+        return current.lastAppend
+                .thenCompose(_ -> readProducer(segmentId, producerId))
+                .thenCompose(durableState -> CompletableFuture.failedFuture(
+                        durableState.equals(decidingState)
+                                ? refusal
+                                : new ContainerException(
+                                        ErrorCode.WRITER_FENCED,
+                                        "the state of producer " + producerId + " has changed")));
+    }
+
     private CompletableFuture<?> submitAppend(Generation current, BatchView batch, List<AttributeUpdate.Put> puts) {
         Partition.State previous = current.state;
         PartitionTail tail = previous.tail().appendBatch(batch, puts);
-        var next = new Partition.State(previous.segmentId(), previous.startPosition(), tail.endPosition(), tail);
+        var next = new Partition.State(previous.segmentId(), previous.startPosition(), tail, /* endProved= */ true);
         long sequence = ++current.lastSequence;
         batch.assignBaseOffset(previous.tail().endOffset());
         ByteBuf record =

@@ -6,7 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import io.epochstore.protocol.Routing;
-import io.epochstore.protocol.v1.Route;
+import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.host.HostContext;
@@ -49,20 +49,19 @@ public record ClusterMap(HostContext context) {
                 .orElse(-1);
     }
 
-    /** Returns the name of the node that owns the segment's container, or is about to. */
-    public Optional<String> findOwnerId(String segmentName) {
-        int containerCount = context.coordinator().getView().assignment().getContainersCount();
-        return context.routingTable()
-                .findRoute(Routing.getContainerOfName(segmentName, containerCount))
-                .map(Route::getNodeId);
-    }
-
-    Optional<String> findOwnerPeerAddress(String segmentName) {
-        return findOwnerId(segmentName)
-                .flatMap(nodeId -> listLiveMembers().reversed().stream()
-                        .filter(member -> member.getNodeId().equals(nodeId))
-                        .findFirst())
-                .map(Member::getPeerAddress);
+    /**
+     * Returns the live node to which the segment's container is assigned. The routing table could name the target of a handoff
+     * that has failed, from which a Kafka client cannot fall back.
+     */
+    public Optional<Member> findOwner(String segmentName) {
+        Assignment assignment = context.coordinator().getView().assignment();
+        long owner = assignment
+                .getContainers(Routing.getContainerOfName(segmentName, assignment.getContainersCount()))
+                .getOwner();
+        return assignment.getMembersList().stream()
+                .filter(entry -> entry.getLive() && entry.getMember().getIncarnation() == owner)
+                .map(MemberEntry::getMember)
+                .findFirst();
     }
 
     private List<Member> listLiveMembers() {

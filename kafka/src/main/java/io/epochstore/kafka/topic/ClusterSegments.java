@@ -21,6 +21,7 @@ import io.epochstore.protocol.v1.SegmentResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SetRetentionRequest;
 import io.epochstore.protocol.v1.UpdateAttributesRequest;
+import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.rpc.PeerChannelFactory;
@@ -198,7 +199,7 @@ public final class ClusterSegments implements AutoCloseable {
         Duration attemptTimeout = FIRST_ATTEMPT_TIMEOUT;
         String lastError = "its container has no owner";
         for (; !deadline.isExpired() && !closed; scheduler.sleep(RETRY_DELAY)) {
-            String address = cluster.findOwnerPeerAddress(name).orElse(null);
+            String address = cluster.findOwner(name).map(Member::getPeerAddress).orElse(null);
             if (address == null) {
                 continue;
             }

@@ -1,0 +1,220 @@
+package io.epochstore.kafka.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.reflect.Reflection;
+import io.epochstore.core.api.AppendColumns;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.core.container.ContainerRuntime;
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.witness.Witness;
+import io.epochstore.kafka.batch.BatchView;
+import io.epochstore.kafka.batch.ChargedMemory;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.memory.EvictingBudget;
+import io.epochstore.simulator.RandomChoices;
+import io.epochstore.simulator.SeedRunner;
+import io.epochstore.simulator.SimulatedObjectStore;
+import io.epochstore.simulator.Simulation;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.TrackingAllocator;
+import io.grpc.Deadline;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Idempotent producers with five batches in flight, on real containers in the deterministic simulator. Old owners keep running and
+ * get requests, appends are refused in the middle of a pipeline, callers time out, and all caches evict.
+ */
+class PartitionSimulationTest {
+    private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 60);
+
+    @Test
+    void eachBatchIsStoredOnceInOrderAtItsAcknowledgedOffset() {
+        SeedRunner.assertNoFailures(SeedRunner.findFailures("seed", LongStream.rangeClosed(1, SEED_COUNT), seed -> {
+            var simulation = new Simulation(seed, 5_000_000);
+            simulation.run(environment -> new Run(simulation, environment).runScenario());
+        }));
+    }
+
+    private static final class Run {
+        private static final String SEGMENT_NAME = "kafka/topic/0/0";
+        private static final ClusterRecord CLUSTER = new ClusterRecord(new UUID(1, 2), 1, List.of("bucket"));
+        private static final int PRODUCER_COUNT = 3;
+        private static final int BATCH_COUNT = 40;
+        private static final int MAX_IN_FLIGHT = 5;
+
+        private final Environment environment;
+        private final Scheduler scheduler;
+        private final RandomChoices choices;
+        private final SimulatedObjectStore store;
+        private final TrackingAllocator allocator = new TrackingAllocator();
+        private final Cache<PartitionWriter.ProducerKey, ProducerState> idleProducers =
+                CacheBuilder.newBuilder().maximumSize(2).build();
+        private final ChargedMemory memory;
+        private final List<Container> containers = new ArrayList<>();
+
+        /** The last one belongs to the current owner. */
+        private final List<Partition> partitions = new ArrayList<>();
+
+        private final NavigableMap<Long, String> acknowledgedBatches = new TreeMap<>();
+        private int unreleasedBatchCount;
+
+        Run(Simulation simulation, Environment environment) {
+            this.environment = environment;
+            scheduler = environment.scheduler();
+            choices = new RandomChoices(environment.random());
+            store = new SimulatedObjectStore(simulation);
+            var budget =
+                    new EvictingBudget("deliveries", MemoryBudget.createStandalone(1 << 30), Duration.ZERO, () -> 0);
+            memory = new ChargedMemory(allocator, budget.openAccount("tenant", MemoryBudget.Urgency.CONTROL, () -> {}));
+        }
+
+        void runScenario() {
+            takeOver();
+            scheduler.await(containers.getLast().createSegment(SEGMENT_NAME, RetentionPolicy.KEEP_ALL, 0));
+            store.setFaultInjector(_ -> choices.drawOneIn(20)
+                    ? new StoreFault.Delay(choices.drawDuration(10, 1500))
+                    : new StoreFault.None());
+            CompletableFuture<Void> producers = CompletableFuture.allOf(LongStream.range(0, PRODUCER_COUNT)
+                    .mapToObj(producerId -> scheduler.forkAction("producer", () -> runProducer(producerId)))
+                    .toArray(CompletableFuture<?>[]::new));
+            while (!scheduler.awaitCompletion(producers, choices.drawDuration(500, 6000))) {
+                switch (choices.random().nextInt(4)) {
+                    case 0 -> takeOver();
+                    case 1 -> {
+                        containers.getLast().close();
+                        takeOver();
+                    }
+                    case 2 -> addPartition();
+                    default -> scheduler.awaitCompletion(containers.getLast().checkpointNow());
+                }
+            }
+            scheduler.await(producers);
+            takeOver();
+            assertStoredBatches();
+            containers.forEach(Container::close);
+            scheduler.sleep(Duration.ofMinutes(1));
+            assertThat(unreleasedBatchCount).isZero();
+            assertThat(memory.account().getChargedBytes()).isZero();
+            allocator.assertNoLeaks();
+        }
+
+        private void takeOver() {
+            String nodeId = "node-" + containers.size();
+            var buckets = BucketDirectory.ofSingleBucket(store.connect(nodeId, environment, allocator));
+            Container container = new ContainerRuntime(
+                            environment, buckets, Witness.NONE, allocator, CLUSTER, nodeId, ContainerConfig.DEFAULT)
+                    .createContainer(0);
+            scheduler.await(container.open(TakeoverHint.NONE));
+            containers.add(container);
+            addPartition();
+        }
+
+        /** As after an eviction from the node's cache, the earlier instance keeps its requests. */
+        private void addPartition() {
+            Container container = containers.getLast();
+            Container overloaded = Reflection.newProxy(Container.class, (_, method, arguments) -> {
+                if (method.getName().equals("append") && choices.drawOneIn(25)) {
+                    ((AppendColumns) arguments[0]).close();
+                    return CompletableFuture.failedFuture(new ContainerException(ErrorCode.OVERLOADED, "injected"));
+                }
+                return method.invoke(container, arguments);
+            });
+            partitions.add(new Partition(overloaded, SEGMENT_NAME, environment, idleProducers));
+        }
+
+        /** Resends all unacknowledged batches after any failure. A refusal of the oldest would be fatal for a real client. */
+        private void runProducer(long producerId) {
+            int acknowledgedCount = 0;
+            while (acknowledgedCount < BATCH_COUNT) {
+                int age = choices.drawOneIn(4) ? choices.random().nextInt(Math.min(3, partitions.size())) : 0;
+                Partition partition = partitions.reversed().get(age);
+                List<CompletableFuture<AppendReceipt>> results = IntStream.range(
+                                acknowledgedCount, Math.min(BATCH_COUNT, acknowledgedCount + MAX_IN_FLIGHT))
+                        .mapToObj(batchIndex -> sendBatch(partition, producerId, batchIndex))
+                        .toList();
+                for (CompletableFuture<AppendReceipt> result : results) {
+                    if (!scheduler.awaitCompletion(result, choices.drawDuration(100, 5000))) {
+                        results.reversed().forEach(pending -> pending.completeExceptionally(new TimeoutException()));
+                    }
+                    if (result.isCompletedExceptionally()) {
+                        assertThat(result.exceptionNow())
+                                .isInstanceOfAny(ContainerException.class, TimeoutException.class);
+                        break;
+                    }
+                    assertThat(acknowledgedBatches.put(
+                                    result.resultNow().baseOffset(), producerId + "/" + 2 * acknowledgedCount++))
+                            .isNull();
+                }
+                scheduler.sleep(choices.drawDuration(1, 300));
+            }
+        }
+
+        private CompletableFuture<AppendReceipt> sendBatch(Partition partition, long producerId, int batchIndex) {
+            ByteBuffer bytes = MemoryRecords.withIdempotentRecords(
+                            Compression.NONE,
+                            producerId,
+                            (short) 0,
+                            2 * batchIndex,
+                            new SimpleRecord(batchIndex, new byte[100 * batchIndex]),
+                            new SimpleRecord(batchIndex, new byte[100 * batchIndex]))
+                    .buffer();
+            ByteBuf buffer = allocator.buffer(bytes.remaining()).writeBytes(bytes);
+            unreleasedBatchCount++;
+            return partition.getWriter().appendBatch(new BatchView(buffer, 0), () -> {
+                unreleasedBatchCount--;
+                buffer.release();
+            });
+        }
+
+        /** Reads from the middle of each batch, so that each read needs the index. */
+        private void assertStoredBatches() {
+            Partition partition = partitions.getLast();
+            var reader = new PartitionReader(partition, "tenant", memory, scheduler, Deadline.after(1, TimeUnit.DAYS));
+            Partition.State state = scheduler.await(partition.readState());
+            assertThat(reader.findEndOffset()).isEqualTo(2 * PRODUCER_COUNT * BATCH_COUNT);
+            assertThat(acknowledgedBatches).hasSize(PRODUCER_COUNT * BATCH_COUNT);
+            acknowledgedBatches.forEach((offset, expectedBatch) -> {
+                ByteBuf bytes = reader.readBatches(state, offset + 1, 0, /* mayExceedLimit= */ true);
+                var batch = new BatchView(bytes, 0);
+                assertThat(batch.getBaseOffset()).isEqualTo(offset);
+                assertThat(batch.getProducerId() + "/" + batch.getBaseSequence())
+                        .isEqualTo(expectedBatch);
+                memory.releaseBuffer(bytes);
+            });
+            for (long producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
+                String prefix = producerId + "/";
+                assertThat(acknowledgedBatches.values().stream().filter(name -> name.startsWith(prefix)))
+                        .isEqualTo(IntStream.range(0, BATCH_COUNT)
+                                .mapToObj(index -> prefix + 2 * index)
+                                .toList());
+            }
+        }
+    }
+}
