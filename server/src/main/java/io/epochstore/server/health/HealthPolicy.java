@@ -20,7 +20,7 @@ public final class HealthPolicy {
     private final boolean recoveryDue;
 
     /** How many further members may be excluded for slow probes. */
-    private long remainingExclusionCount;
+    private int remainingExclusionCount;
 
     /** What placement may do with a member, apart from its health. */
     public enum Status {

@@ -57,7 +57,8 @@ public final class ProbeComparison {
                 .mapToDouble(result -> computeLimitMillis(result.getKind(), member)
                         / (double) Math.max(1, result.getSustainedMillis()))
                 .reduce(member.isAlive() ? 1 : 0, Math::min);
-        return (int) (score * MemberHealth.FULL_PERCENT / MemberHealth.STEP_PERCENT) * MemberHealth.STEP_PERCENT;
+        int stepCount = (int) (score * MemberHealth.FULL_PERCENT / MemberHealth.STEP_PERCENT);
+        return stepCount * MemberHealth.STEP_PERCENT;
     }
 
     /** Returns whether {@code member} has just paused once, for so long that a second pause would exclude it. */
