@@ -123,7 +123,7 @@ Rows with a flag are checked by `model/witness.pml`; the others by the named tes
 | The same, acknowledged while the takeover runs | **Silent** | Reported; silent with W | `MUTANT_IGNORE_REVOKED_POSITION` |
 | Crash; a run of slots lost with its progress records | **Silent** | Reported; silent with W | `LostTailTest`, `WitnessedTakeoverTest` |
 | Crash; rollback of all buckets by under 5 s, or under 20 s at 1,024 containers | **Silent** | Reported; silent with W | `WitnessedTakeoverTest` |
-| Crash; one of three buckets emptied, and the journal record behind two copies lost | **Silent** | The takeover waits for the last copy; silent with W | By the code: the witnessed offset is a lower bound like the record's |
+| Crash; one of three buckets emptied, and the journal record behind two copies lost | **Silent** | The takeover waits for the last copy; silent with W | `WitnessedTakeoverTest` |
 | Epoch record and journal slot 1; paused contender | **Two owners** | One owner; two with W | `MUTANT_WITNESS_ACCEPTS_SECOND_CLAIM` |
 | Crash; a stored and recorded but unacknowledged slot lost | Serves | **Reported**, needlessly | Unavoidable, see below |
 | ZooKeeper fails between an assignment and its takeover | Opens | **Waits** for ZooKeeper | `NodeWitnessTest` |

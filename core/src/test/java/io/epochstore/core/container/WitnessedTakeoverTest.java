@@ -1,6 +1,7 @@
 package io.epochstore.core.container;
 
 import static io.epochstore.core.container.TestCluster.CONTAINER_ID;
+import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +14,7 @@ import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.witness.SimulatedWitness;
 import io.epochstore.core.witness.SimulatedWitness.Condition;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +129,52 @@ class WitnessedTakeoverTest {
                     .isTrue();
 
             cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, cluster.startAppend(zombie, writer.newAppend(1, "x")));
+        });
+    }
+
+    @Test
+    void ownerWhoseJournalSealsAndFencesAreLostDeletesNothing() {
+        runScenario(cluster -> {
+            cluster.useWitness();
+            Container zombie = cluster.openContainer("zombie");
+            Writer writer = cluster.createSegment(zombie, "a");
+            cluster.sleepMillis(2000);
+            cluster.append(zombie, writer.newAppend(1, "x"));
+            Set<String> ownKeys = Set.copyOf(cluster.findKeys("/E1/"));
+            var _ = cluster.holdCreates("next", "/epoch/");
+            var _ = startTakeover(cluster, "next");
+            cluster.sleepMillis(1000);
+            assertThat(cluster.getObjects().keySet().removeIf(key -> key.contains("/E1/") && !ownKeys.contains(key)))
+                    .isTrue();
+
+            cluster.assertFailure(ErrorCode.NOT_OWNER, zombie.collectNow());
+
+            assertThat(cluster.getObjects()).containsKey("c3/E1/log/O2");
+        });
+    }
+
+    /** The slot has two copies. One is lost with the journal record that proves it, and the other's bucket is down. */
+    @Test
+    void takeoverWaitsForTheLastCopyOfASlot() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 3);
+            cluster.useWitness();
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.sleepMillis(2000);
+            cluster.injectFault(request -> request.key().endsWith(".b2"), TRANSIENT_FAILURE);
+            Set<String> earlierKeys = Set.copyOf(cluster.getObjects().keySet());
+            cluster.append(owner, writer.newAppend(1, "x"));
+            owner.close();
+            cluster.getObjects().keySet().removeIf(key -> !earlierKeys.contains(key) && !key.endsWith(".b3"));
+            cluster.injectFault(request -> request.key().endsWith(".b3"), TRANSIENT_FAILURE);
+
+            Container next = startTakeover(cluster, "next");
+            cluster.sleepMillis(20_000);
+            cluster.clearFaults();
+            cluster.sleepMillis(20_000);
+
+            assertThat(cluster.readAll(next, writer)).isEqualTo("x");
         });
     }
 
