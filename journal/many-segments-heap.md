@@ -46,3 +46,7 @@ The changes were not measured one by one, since a run takes 22 minutes.
 ## Remains
 
 The work still grows with segments times checkpoints, and each scan still reads every packed extent, so the node's CPU rises until the first compaction.
+
+At three times the load (600,000 segments), the node neither crashed nor failed over in 9 minutes, but it acknowledged only 0.02 to 1.35 of 1.9 MB/s, on
+less than two cores. Appends reached their timeout of 120 s after 3 minutes, and all writers had failed after 6. In a thread dump, the merges of three
+containers waited for that of the fourth, since each takes over half of the table budget. So writers are slowed, but far below the node's CPU limit.
