@@ -21,6 +21,9 @@ An unreadable pinned version counts as referencing every key. Otherwise it would
 
 The default timeout is 15 minutes, not the design's hour. A container permits 64 pins, and a job that is killed every minute must not exhaust them.
 
+"An ended pin cannot be renewed" was not enough. A delayed copy of `CreatePin` creates the id again for a later version, and the backup then took collected chunks for damaged ones. It now
+also compares the version. This was found by reasoning about a retry that seed 52 of the simulation had refused.
+
 ## One catalog instead of a sequence for each container
 
 The design gave each container its own sequence of manifests, and a backup named one of each. That needs a second compare-and-set anyway: a prune can drop a manifest after an
@@ -57,7 +60,15 @@ A restore pauses retention. An operator who restores after a wrong policy would 
 `restore --segment` appends, because checksums bind a chunk to its key and segment id. Only the start offset needed a log operation. Carrying commit times in the log would have changed the
 checkpoint, lookups and repair. One transaction rewrites the time indexes afterwards instead. Setting the retention policy ends the import, which refuses delayed requests without new state.
 
+## First copy, following and promotion
+
+A full copy keeps a cursor over the extent rows, and takes new pins every 15 minutes. The previous attempt's unpublished version is then the base of the diff, which is safe while the latest backup is unchanged.
+
+A follower is the ordinary backup in a loop, with ordinary checkpoint requests. A promotion is the ordinary restore with the chunk directories as its buckets, after a last catalog. The sweep must stop at that catalog,
+or it takes the new cluster's chunks for garbage (`UNSAFE_SWEEP_AFTER_PROMOTION`).
+
 ## Not built
 
-- The cursor of the first copy. The first backup holds one pin for each container until that container is copied.
+- A promotion of containers in different generations. Copying them into one directory could meet the late DELETE of a prune.
+- A sweep beside a follower. Some attempt is always pending, so the sweep would have to keep its candidates until a later backup.
 - A late duplicate of the DELETE with which `backup verify --store` replaces a corrupt chunk can remove the new copy. The next verification finds that.

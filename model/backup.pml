@@ -1,5 +1,5 @@
-/* A repository of one container: two backup processes, prunes, a sweep, and a restore after which the source references an
- * old chunk again. Models BackupCreator, ContainerBackup and Pruner; pins.pml shows that a pinned version stays readable.
+/* A repository of one container: two backup processes, prunes, a sweep, a promotion, and a restore after which the source references an
+ * old chunk again. Models BackupCreator, ContainerBackup, Pruner and Promotion; pins.pml shows that a pinned version stays readable.
  * A set of chunks is a bit mask, with KEY_COUNT bits for each generation. A change of the catalog is one step, and a DELETE executes at
  * any time after it is sent. A process may be killed at any step. */
 
@@ -17,8 +17,10 @@ bit history;
 short backup_chunks[MAX_ATTEMPTS + 1];
 byte backup_count, retained_backups, attempt_count, unpublished_attempts, latest_base_number, latest_generation;
 bit latest_history;
+bit is_promoted;
 
-short stored_chunks, sent_deletes, listed_chunks;
+#define PROMOTED_CHUNK BIT(KEY_COUNT * MAX_ATTEMPTS)
+short promoted_chunks, stored_chunks, sent_deletes, listed_chunks;
 
 mtype = { IDLE, BASE_READ, PINNED, COPYING };
 typedef Attempt { mtype phase = IDLE; byte base_id, base_number, number, generation; bit history; short chunks, pending_chunks }
@@ -27,7 +29,7 @@ Attempt attempts[2];
 #define SELF attempts[id]
 #define RETAINED(backup) (retained_backups & BIT(backup) -> backup_chunks[backup] : 0)
 #define RETAINED_CHUNKS (RETAINED(1) | RETAINED(2) | RETAINED(3))
-#define IS_BASE_LATEST (SELF.base_id == backup_count)
+#define IS_BASE_LATEST (SELF.base_id == backup_count && !is_promoted)
 
 #ifdef MUTANT_PUBLISH_AFTER_OTHER_BACKUP
 #define MAY_PUBLISH true
@@ -79,6 +81,10 @@ end:
   :: d_step { SELF.phase == COPYING && SELF.pending_chunks != 0 ->
        stored_chunks = stored_chunks | (SELF.pending_chunks & -SELF.pending_chunks);
        SELF.pending_chunks = SELF.pending_chunks & (SELF.pending_chunks - 1) }
+  /* A long copy takes new pins and registers again. It keeps what it has copied. */
+  :: d_step { SELF.phase == COPYING && IS_BASE_LATEST && SELF.history == history && attempt_count < MAX_ATTEMPTS ->
+       SELF.pending_chunks = IN_GENERATION(live_keys, SELF.generation) & ~(SELF.chunks & ~SELF.pending_chunks);
+       SELF.chunks = IN_GENERATION(live_keys, SELF.generation); SELF.base_number = attempt_count; SELF.number = 0; SELF.phase = PINNED }
   :: d_step { SELF.phase == COPYING && IS_COPIED && MAY_PUBLISH ->
        backup_count++; backup_chunks[backup_count] = SELF.chunks; retained_backups = retained_backups | BIT(backup_count);
        unpublished_attempts = unpublished_attempts & ~BIT(SELF.number);
@@ -94,10 +100,12 @@ end:
 #else
 #define OBSOLETE(backup) (backup_chunks[backup] & ~backup_chunks[(backup) + 1] & ~RETAINED((backup) - 1))
 #endif
-#ifdef MUTANT_SWEEP_IGNORES_ATTEMPTS
-#define ARE_ATTEMPTS_SUPERSEDED true
-#else
+#if defined(MUTANT_SWEEP_IGNORES_ATTEMPTS)
+#define ARE_ATTEMPTS_SUPERSEDED !is_promoted
+#elif defined(UNSAFE_SWEEP_AFTER_PROMOTION)
 #define ARE_ATTEMPTS_SUPERSEDED (unpublished_attempts < BIT(latest_base_number + 1))
+#else
+#define ARE_ATTEMPTS_SUPERSEDED (unpublished_attempts < BIT(latest_base_number + 1) && !is_promoted)
 #endif
 #ifdef UNSAFE_DELETE_BEFORE_CATALOG
 #define IS_DROPPED(backup) true
@@ -106,7 +114,7 @@ end:
 #endif
 
 #define DROP_BACKUP(backup) \
-  d_step { (backup) < backup_count && (retained_backups & BIT(backup)) -> retained_backups = retained_backups & ~BIT(backup) }
+  d_step { !is_promoted && (backup) < backup_count && (retained_backups & BIT(backup)) -> retained_backups = retained_backups & ~BIT(backup) }
 #define DELETE_OBSOLETE(backup) \
   d_step { (backup) < backup_count && IS_DROPPED(backup) -> sent_deletes = sent_deletes | OBSOLETE(backup) }
 
@@ -117,6 +125,9 @@ end:
   :: DROP_BACKUP(2)
   :: DELETE_OBSOLETE(1)
   :: DELETE_OBSOLETE(2)
+  /* The promoted cluster writes a chunk into the repository. Its pin keeps the chunks of all retained backups. */
+  :: d_step { backup_count > 0 && !is_promoted ->
+       is_promoted = 1; promoted_chunks = PROMOTED_CHUNK; stored_chunks = stored_chunks | PROMOTED_CHUNK }
   /* The sweep lists, and then reads the catalog. */
   :: d_step { listed_chunks == 0 && backup_count > 0 -> listed_chunks = stored_chunks }
   :: d_step { listed_chunks != 0 && ARE_ATTEMPTS_SUPERSEDED ->
@@ -130,6 +141,6 @@ init {
   atomic { run run_backup(0); run run_backup(1) };
 end:
   do
-  :: d_step { !IS_SUBSET(RETAINED_CHUNKS, stored_chunks) -> assert(false) }
+  :: d_step { !IS_SUBSET(RETAINED_CHUNKS | promoted_chunks, stored_chunks) -> assert(false) }
   od
 }

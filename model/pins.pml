@@ -100,7 +100,7 @@ end:
 #ifdef UNSAFE_RELEASE_MARKS_ALL_KEYS    /* includes those that were never marked */
   :: d_step { pin_state[pin] == RELEASED -> marked_keys = marked_keys | selected_keys[pin] }
 #endif
-#ifdef MUTANT_RENEW_ENDED_PIN
+#ifdef UNSAFE_RENEW_ENDED_PIN
   :: d_step { pin_state[pin] == RELEASED && was_granted[pin] -> granted_keys[pin] = selected_keys[pin] }
 #endif
   od

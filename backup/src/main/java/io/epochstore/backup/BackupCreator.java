@@ -1,6 +1,9 @@
 package io.epochstore.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.backup.copy.ChunkCopier;
+import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.repository.Backup;
@@ -12,9 +15,12 @@ import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.metadata.PinnedVersion;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
-import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -24,61 +30,80 @@ public final class BackupCreator {
     /** The containers share the copier's budget, so this only has to hide the latency of their table reads. */
     static final int MAX_CONCURRENT_CONTAINERS = 16;
 
-    /** Only a backup that another process has published meanwhile causes a further attempt. */
-    private static final int MAX_ATTEMPTS = 8;
+    /** How often another process may publish a backup first. */
+    private static final int MAX_CONFLICTS = 8;
 
     private final Repository repository;
     private final SourceCluster source;
     private final Environment environment;
-    private final Duration pinTimeout;
+    private final PinSettings pinSettings;
     private final Progress progress;
     private final ChunkCopier copier;
     private volatile @Nullable PinLease currentLease;
+    private volatile boolean cancelled;
 
     public BackupCreator(
             Repository repository,
             SourceCluster source,
             CopySettings settings,
-            Duration pinTimeout,
+            PinSettings pinSettings,
             Progress progress) {
         this.repository = repository;
         this.source = source;
-        this.pinTimeout = pinTimeout;
+        this.pinSettings = pinSettings;
         this.progress = progress;
         environment = repository.getEnvironment();
         copier = new ChunkCopier(repository.getIdentity().clusterId(), environment, settings, progress);
     }
 
+    /** What the attempts that follow one latest backup have copied. After another backup, a prune may delete it. */
+    private record Work(Optional<Backup> latestBackup, Map<Integer, PartialCopy> copies, Progress added) {
+        Work(Catalog catalog) {
+            this(catalog.findLatest(), new ConcurrentHashMap<>(), new Progress());
+        }
+    }
+
     /** Returns the published backup, which holds every operation that was acknowledged before the call. Blocks. */
     public Backup createBackup() {
-        for (int attemptCount = 0; attemptCount < MAX_ATTEMPTS; attemptCount++) {
-            try (var lease = new PinLease(source, environment, pinTimeout)) {
+        // The base is read before the pins are created, so that no pinned version precedes it.
+        Catalog base = repository.readCatalog();
+        var work = new Work(base);
+        for (int conflictCount = 0; conflictCount < MAX_CONFLICTS; ) {
+            base.verifyNotPromoted();
+            try (var lease =
+                    new PinLease(source, environment, pinSettings.timeout(), "backup " + getNextBackupId(base))) {
                 currentLease = lease;
-                Optional<Backup> backup = runAttempt(lease);
+                if (cancelled) {
+                    throw new CancellationException("the backup was cancelled");
+                }
+                Optional<Backup> backup = runAttempt(lease, base, work);
                 if (backup.isPresent()) {
                     return backup.get();
                 }
             }
+            base = repository.readCatalog();
+            if (!base.findLatest().equals(work.latestBackup())) {
+                work = new Work(base);
+                conflictCount++;
+            }
         }
         throw new BackupFailedException(
-                "other processes published a backup during each of " + MAX_ATTEMPTS + " attempts");
+                "other processes published a backup during each of " + MAX_CONFLICTS + " attempts");
     }
 
-    /** Releases the pins of the running attempt, for a process that is about to exit. Thread-safe; blocks. */
+    /** Releases the pins of the running attempt and prevents another, for a process that is about to exit. Thread-safe; blocks. */
     public void releasePins() {
+        cancelled = true;
         PinLease lease = currentLease;
         if (lease != null) {
             lease.close();
         }
     }
 
-    /** Returns empty if another backup was published first. */
-    private Optional<Backup> runAttempt(PinLease lease) {
-        // The base is read before the pins are created, so that no pinned version precedes it.
-        Catalog base = repository.readCatalog();
+    /** Returns empty if another backup was published first, or a full copy continues with new pins. */
+    private Optional<Backup> runAttempt(PinLease lease, Catalog base, Work work) {
         long startTimeMillis = environment.clock().currentTimeMillis();
-        long backupId = base.findLatest().map(Backup::backupId).orElse(0L) + 1;
-        List<PinnedVersion> versions = lease.pinContainers(repository.listContainerIds(), "backup " + backupId);
+        List<PinnedVersion> versions = lease.pinContainers(repository.listContainerIds());
         // The registration follows the pins and precedes every upload, which is what a sweep relies on.
         Optional<Catalog> registration = updateUnlessSuperseded(base, Catalog::addAttempt);
         if (registration.isEmpty()) {
@@ -86,10 +111,10 @@ public final class BackupCreator {
         }
         int attemptNumber = registration.get().number();
         BucketRecord buckets = source.readBuckets();
-        var added = new Progress();
-        List<Manifest> manifests;
         try {
-            manifests = copyContainers(lease, base, versions, attemptNumber, added);
+            if (!copyContainers(lease, versions, work)) {
+                return Optional.empty();
+            }
         } catch (CorruptObjectException failure) {
             // A prune may have deleted the base after a later backup.
             if (repository.readCatalog().findLatest().equals(base.findLatest())) {
@@ -97,8 +122,13 @@ public final class BackupCreator {
             }
             return Optional.empty();
         }
+        List<Manifest> manifests = mapContainers(repository.listContainerIds(), containerId -> {
+            Manifest manifest = requireNonNull(work.copies().get(containerId)).manifest();
+            repository.createManifest(attemptNumber, manifest);
+            return manifest;
+        });
         var backup = new Backup(
-                backupId,
+                getNextBackupId(base),
                 attemptNumber,
                 base.number(),
                 startTimeMillis,
@@ -106,8 +136,8 @@ public final class BackupCreator {
                 buckets.listActive(BucketRecord.Role.CHUNK).stream()
                         .filter(index -> index >= buckets.formatBucketCount())
                         .toList(),
-                added.getTotals().plannedChunkCount(),
-                added.getTotals().plannedBytes(),
+                work.added().getTotals().plannedChunkCount(),
+                work.added().getTotals().plannedBytes(),
                 manifests.stream()
                         .mapToLong(manifest -> manifest.damagedKeys().size())
                         .sum());
@@ -115,29 +145,43 @@ public final class BackupCreator {
                 .map(_ -> backup);
     }
 
-    private List<Manifest> copyContainers(
-            PinLease lease, Catalog base, List<PinnedVersion> versions, int attemptNumber, Progress added) {
+    /** Returns whether all of {@code versions} are copied completely. */
+    private boolean copyContainers(PinLease lease, List<PinnedVersion> versions, Work work) {
         List<ContainerBackup> containers = mapContainers(repository.listContainerIds(), containerId -> {
             var container = new ContainerBackup(
-                    repository, source, lease, copier, containerId, versions.get(containerId), base.findLatest());
-            container.copyTables(chunk -> {
+                    repository,
+                    source,
+                    lease,
+                    copier,
+                    containerId,
+                    versions.get(containerId),
+                    work.latestBackup(),
+                    Optional.ofNullable(work.copies().get(containerId)));
+            Consumer<ChunkReference> onPlanned = chunk -> {
                 progress.addPlanned(chunk.sizeBytes());
-                added.addPlanned(chunk.sizeBytes());
-            });
+                work.added().addPlanned(chunk.sizeBytes());
+            };
+            container.copyTables(onPlanned);
             return container;
         });
-        return mapContainers(containers, container -> {
-            Manifest manifest = container.copyDataChunks();
-            repository.createManifest(attemptNumber, manifest);
-            lease.releasePin(manifest.containerId());
-            return manifest;
-        });
+        var deadline = new ScanDeadline(environment.clock(), pinSettings.maxScanDuration());
+        return !mapContainers(repository.listContainerIds(), containerId -> {
+                    PartialCopy copy = containers.get(containerId).copyDataChunks(deadline);
+                    work.copies().put(containerId, copy);
+                    lease.releasePin(containerId);
+                    return copy.isComplete();
+                })
+                .contains(false);
     }
 
     /** After another backup, a prune may have deleted chunks of this attempt, and the next diff would have the wrong base. */
     private Optional<Catalog> updateUnlessSuperseded(Catalog base, UnaryOperator<Catalog> change) {
         return repository.updateCatalog(current ->
                 current.findLatest().equals(base.findLatest()) ? Optional.of(change.apply(current)) : Optional.empty());
+    }
+
+    private static long getNextBackupId(Catalog catalog) {
+        return catalog.findLatest().map(Backup::backupId).orElse(0L) + 1;
     }
 
     private <T, R> List<R> mapContainers(List<T> inputs, Function<T, R> function) {

@@ -3,7 +3,9 @@ package io.epochstore.backup;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Streams;
 import io.epochstore.backup.copy.ChunkCopier;
+import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.copy.StoredVersion;
@@ -23,6 +25,7 @@ import io.epochstore.core.format.layout.RetentionPause;
 import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.core.format.metadata.GarbageRow;
 import io.epochstore.core.format.metadata.PinRow;
+import io.epochstore.core.format.metadata.PinSelector;
 import io.epochstore.core.format.metadata.PinnedVersion;
 import io.epochstore.core.history.HistoryReport;
 import io.epochstore.core.history.IdRenewal;
@@ -52,6 +55,9 @@ import java.util.stream.Stream;
  * therefore serves none that is incomplete. An interrupted restore is continued by another, which changes no committed container.
  */
 public final class ClusterRestore {
+    /** The pin of a promoted cluster on all inherited keys, which the backups of its repository still reference. */
+    public static final long PROMOTION_PIN_ID = 1;
+
     private static final String AUTHOR = "restore";
     private static final Duration BUCKET_TIMEOUT = Duration.ofSeconds(30);
 
@@ -101,12 +107,25 @@ public final class ClusterRestore {
 
     /** Restores {@code backup}, with retention paused so that its oldest bytes do not expire at once. */
     public Result restoreBackup(Backup backup) {
+        return createCluster(backup, /* inPlace= */ false, () -> {});
+    }
+
+    /** Like {@link #restoreBackup}, for chunk buckets that already hold the chunks. {@code prepare} runs before the first write. */
+    Result restoreInPlace(Backup backup, Runnable prepare) {
+        return createCluster(backup, /* inPlace= */ true, prepare);
+    }
+
+    private Result createCluster(Backup backup, boolean inPlace, Runnable prepare) {
         checkArgument(
                 target.addedChunkUris().size() == backup.addedChunkBuckets().size(),
                 "backup %s has %s added chunk buckets, but --added-store lists %s",
                 backup.backupId(),
                 backup.addedChunkBuckets().size(),
                 target.addedChunkUris().size());
+        if (findBegunBackupId().isEmpty()) {
+            verifyEmptyBuckets(inPlace);
+        }
+        prepare.run();
         claimTarget(backup);
         var buckets = new MonitoredBuckets(cluster, target.formatBuckets(), target.connector(), environment);
         buckets.loadRecord();
@@ -129,38 +148,52 @@ public final class ClusterRestore {
                     "the restore of backup %s into %s is already complete; another restore needs empty buckets"
                             .formatted(backup.backupId(), cluster.bucketNames().getFirst()));
         }
-        createCluster(backup);
+        recordBuckets(backup, inPlace);
         buckets.loadRecord();
         List<Integer> unusableBuckets = buckets.findUnusableBuckets(BUCKET_TIMEOUT);
         checkState(unusableBuckets.isEmpty(), "the added buckets %s are unreachable", unusableBuckets);
         new RetentionPauseRecords(objects, cluster.clusterId()).writeIfNewer(new RetentionPause(true, 1));
+        if (!inPlace) {
+            forEachVersion(
+                    pending, version -> version.scanChunks().forEach(chunk -> progress.addPlanned(chunk.sizeBytes())));
+        }
         forEachVersion(
-                pending, version -> version.scanChunks().forEach(chunk -> progress.addPlanned(chunk.sizeBytes())));
-        forEachVersion(pending, version -> copyChunks(version, objects, buckets.getRecord()));
-        return new Result(backup, mapContainers(pending, this::commitContainer));
+                pending,
+                version -> copyChunks(
+                        version.getManifest(),
+                        inPlace
+                                ? version.getManifest().damagedKeys().stream().map(key -> new ChunkReference(key, 0))
+                                : version.scanChunks(),
+                        objects,
+                        buckets.getRecord()));
+        return new Result(backup, mapContainers(pending, container -> commitContainer(container, inPlace)));
+    }
+
+    private void verifyEmptyBuckets(boolean inPlace) {
+        Function<String, ObjectStore> openBucket = uri -> target.connector().openRetryingBucket(uri, environment);
+        List<ObjectStore> logBuckets = target.logUris().stream().map(openBucket).toList();
+        List<ObjectStore> allBuckets = Streams.concat(
+                        retryingBuckets.stream(),
+                        target.addedChunkUris().stream().map(openBucket),
+                        logBuckets.stream())
+                .toList();
+        checkArgument(
+                allBuckets.stream().map(ObjectStore::getUri).distinct().count() == allBuckets.size(),
+                "a bucket is listed twice; give each its own prefix");
+        for (ObjectStore bucket : inPlace ? logBuckets : allBuckets) {
+            Optional<String> key = KeyListing.streamKeys(bucket, "")
+                    .filter(listed -> !ProbeObjects.isProbeKey(listed))
+                    .findFirst();
+            checkArgument(
+                    key.isEmpty(),
+                    "%s has the object '%s'; a restore needs empty buckets",
+                    bucket.getName(),
+                    key.orElse(""));
+        }
     }
 
     private void claimTarget(Backup backup) {
         ObjectStore firstBucket = retryingBuckets.getFirst();
-        if (findBegunBackupId().isEmpty()) {
-            List<ObjectStore> allBuckets = Stream.concat(
-                            retryingBuckets.stream(),
-                            Stream.concat(target.addedChunkUris().stream(), target.logUris().stream())
-                                    .map(uri -> target.connector().openRetryingBucket(uri, environment)))
-                    .toList();
-            checkArgument(
-                    allBuckets.stream().map(ObjectStore::getUri).distinct().count() == allBuckets.size(),
-                    "a bucket is listed twice; give each its own prefix");
-            for (ObjectStore bucket : allBuckets) {
-                KeyListing.streamKeys(bucket, "")
-                        .filter(key -> !ProbeObjects.isProbeKey(key))
-                        .findFirst()
-                        .ifPresent(key -> {
-                            throw new IllegalArgumentException("%s has the object '%s'; a restore needs empty buckets"
-                                    .formatted(bucket.getName(), key));
-                        });
-            }
-        }
         RestoreIntent intent = RestoreIntent.of(backup).establish(firstBucket, cluster.clusterId(), environment);
         checkArgument(
                 intent.equals(RestoreIntent.of(backup)),
@@ -184,7 +217,7 @@ public final class ClusterRestore {
     }
 
     /** Keys and checksums contain bucket indexes, so each added chunk bucket gets the index that it had. */
-    private void createCluster(Backup backup) {
+    private void recordBuckets(Backup backup, boolean inPlace) {
         ClusterRecord stored =
                 Rereader.withBackoff(environment).rereadOnFailure(() -> cluster.formatBuckets(retryingBuckets));
         checkArgument(
@@ -192,6 +225,7 @@ public final class ClusterRestore {
                 "the store has been formatted as cluster %s",
                 stored.clusterId());
         var editor = new BucketEditor(stored, retryingBuckets, target.connector(), environment);
+        editor.setChunksAccepted(inPlace);
         target.prepareEditor().accept(editor);
         for (int position = 0; position < target.addedChunkUris().size(); position++) {
             int index = backup.addedChunkBuckets().get(position);
@@ -208,15 +242,16 @@ public final class ClusterRestore {
                     recordedUri,
                     uri);
         }
+        editor.setChunksAccepted(false);
         if (!target.logUris().isEmpty()) {
             editor.changeBuckets(BucketRecord.Role.LOG, target.logUris(), List.of());
         }
     }
 
-    private void copyChunks(StoredVersion version, ObjectStore objects, BucketRecord buckets) {
-        Manifest manifest = version.getManifest();
+    private void copyChunks(
+            Manifest manifest, Stream<ChunkReference> chunks, ObjectStore objects, BucketRecord buckets) {
         Set<ChunkKey> damagedKeys = new HashSet<>(manifest.damagedKeys());
-        copier.forEachChunk(version.scanChunks(), chunk -> {
+        copier.forEachChunk(chunks, chunk -> {
             ChunkKey key = chunk.key();
             if (key.bucket() != ChunkKey.HASHED
                     && damagedKeys.contains(key)
@@ -234,8 +269,8 @@ public final class ClusterRestore {
         });
     }
 
-    /** The target has no marked chunk and no earlier version, so the marks and the pins of backups are dropped. */
-    private HistoryReport commitContainer(PendingContainer container) {
+    /** The marks and the pins of backups concern the original's buckets, so they are dropped. The audit finds what a repository has in addition. */
+    private HistoryReport commitContainer(PendingContainer container, boolean inPlace) {
         PinnedVersion version = container.version().getManifest().version();
         return container.history().commit(version.tables(), version.epoch(), IdRenewal.ALL, rows -> {
             List<GarbageRow> marks = rows.scanGarbage().toList();
@@ -243,9 +278,26 @@ public final class ClusterRestore {
                 rows.removeGarbage(marks);
             }
             rows.scanPins()
-                    .filter(pin -> pin.holder() == PinRow.Holder.BACKUP)
+                    .filter(pin -> pin.holder() == PinRow.Holder.BACKUP || pin.holder() == PinRow.Holder.RESTORE)
                     .toList()
                     .forEach(pin -> rows.releasePin(pin.pinId()));
+            if (inPlace) {
+                // Keys that are still listed under the pin of an earlier promotion stay counted.
+                var selector = new PinSelector.EarlierEpochs(container.history().getFirstEpoch());
+                long timeMillis = environment.clock().currentTimeMillis();
+                Optional<PinRow> earlier = rows.getPin(PROMOTION_PIN_ID);
+                rows.putPin(new PinRow(
+                        PROMOTION_PIN_ID,
+                        PinRow.Holder.RESTORE,
+                        selector,
+                        "the backups of the promoted repository",
+                        timeMillis,
+                        timeMillis,
+                        0,
+                        /* released= */ false,
+                        earlier.map(PinRow::keyCount).orElse(0L),
+                        earlier.map(PinRow::retainedBytes).orElse(0L)));
+            }
         });
     }
 

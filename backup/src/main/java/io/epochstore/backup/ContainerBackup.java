@@ -1,5 +1,7 @@
 package io.epochstore.backup;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import io.epochstore.backup.copy.ChunkCopier;
 import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.StoredVersion;
@@ -11,6 +13,7 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.PinnedVersion;
@@ -23,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -33,13 +35,16 @@ final class ContainerBackup {
     private final SourceCluster source;
     private final PinLease lease;
     private final ChunkCopier copier;
-    private final Optional<StoredVersion> base;
+    private final Optional<PartialCopy> base;
     private final StoredVersion version;
     private final int generation;
     private final Map<String, ChunkKey> damagedKeys = new ConcurrentSkipListMap<>();
-    private Supplier<Stream<ChunkReference>> newDataChunks = Stream::empty;
+    private List<ChunkReference> changedChunks = List.of();
 
-    /** {@code latestBackup} is the latest published one, and was read before {@code pinned} was pinned. */
+    /**
+     * @param latestBackup the latest published one, which was read before {@code pinned} was pinned
+     * @param earlierCopy the result of an earlier attempt with the same {@code latestBackup}
+     */
     ContainerBackup(
             Repository repository,
             SourceCluster source,
@@ -47,54 +52,74 @@ final class ContainerBackup {
             ChunkCopier copier,
             int containerId,
             PinnedVersion pinned,
-            Optional<Backup> latestBackup) {
+            Optional<Backup> latestBackup,
+            Optional<PartialCopy> earlierCopy) {
         this.repository = repository;
         this.source = source;
         this.lease = lease;
         this.copier = copier;
         long historyEpoch = readHistoryEpoch(containerId, pinned);
-        Optional<Manifest> latest = latestBackup.map(backup -> repository.readManifest(backup, containerId));
         // Another history may reference a key again that a prune is deleting, so it shares no directory with its
         // predecessor.
-        base = latest.filter(manifest -> manifest.isContinuedBy(historyEpoch, pinned))
-                .map(manifest -> new StoredVersion(repository, manifest));
+        base = earlierCopy
+                .or(() -> latestBackup.map(
+                        backup -> PartialCopy.ofComplete(repository.readManifest(backup, containerId))))
+                .filter(copy -> copy.manifest().isContinuedBy(historyEpoch, pinned));
         // Attempts with one base share a new generation, so they resume each other. None chooses it after the next
         // backup.
-        generation = base.map(continued -> continued.getManifest().generation())
+        generation = base.map(copy -> copy.manifest().generation())
                 .orElse(latestBackup
                         .map(backup -> Math.toIntExact(backup.backupId()))
                         .orElse(0));
         version = new StoredVersion(repository, new Manifest(containerId, generation, historyEpoch, pinned, List.of()));
     }
 
-    /** Copies the new tables, and passes every chunk that the base lacks to {@code onPlanned}. */
+    /** Copies the new tables, and passes every chunk that the version of the base lacks to {@code onPlanned}. */
     void copyTables(Consumer<ChunkReference> onPlanned) {
-        List<ChunkReference> tables = base.map(version::listTablesNotIn).orElseGet(version::listTables);
+        Optional<StoredVersion> baseVersion = base.map(copy -> new StoredVersion(repository, copy.manifest()));
+        List<ChunkReference> tables = baseVersion.map(version::listTablesNotIn).orElseGet(version::listTables);
         tables.forEach(onPlanned);
         copier.forEachChunk(
                 tables.stream(),
                 table -> copyChunk(table.key()).ifPresent(failure -> {
                     throw describeTableDamage(failure);
                 }));
-        if (base.isPresent()) {
-            List<ChunkReference> chunks = version.listDataChunksNotIn(base.get());
-            newDataChunks = chunks::stream;
-            base.get().getManifest().damagedKeys().stream()
-                    .filter(version::isReferenced)
-                    .forEach(key -> damagedKeys.put(key.format(), key));
+        if (baseVersion.isPresent()) {
+            changedChunks = version.listDataChunksNotIn(baseVersion.get());
+            changedChunks.forEach(onPlanned);
         } else {
-            newDataChunks = version::scanDataChunks;
+            version.scanDataChunks().forEach(onPlanned);
         }
-        newDataChunks.get().forEach(onPlanned);
     }
 
-    /** Copies the new chunks and retries the damaged ones of the base. Returns the manifest, whose chunks are then all stored. */
-    Manifest copyDataChunks() {
-        List<ChunkKey> retriedKeys = List.copyOf(damagedKeys.values());
-        damagedKeys.clear();
-        retriedKeys.forEach(this::copyDataChunk);
-        copier.forEachChunk(newDataChunks.get(), chunk -> copyDataChunk(chunk.key()));
-        return version.getManifest().withDamagedKeys(List.copyOf(damagedKeys.values()));
+    /**
+     * Retries the damaged chunks of the base, copies the changed ones, and continues a full copy until {@code deadline}.
+     */
+    PartialCopy copyDataChunks(ScanDeadline deadline) {
+        base.ifPresent(copy -> copy.manifest().damagedKeys().stream()
+                .filter(version::isReferenced)
+                .forEach(this::copyDataChunk));
+        copier.forEachChunk(
+                base.isPresent() ? changedChunks.stream() : version.scanPacks(), chunk -> copyDataChunk(chunk.key()));
+        Optional<PartialCopy.Cursor> cursor = base.map(PartialCopy::cursor)
+                .orElse(Optional.of(PartialCopy.Cursor.START))
+                .flatMap(start -> copyExtents(start, deadline));
+        return new PartialCopy(version.getManifest().withDamagedKeys(List.copyOf(damagedKeys.values())), cursor);
+    }
+
+    /** Returns the position of the first extent that {@code deadline} has left, or empty if there is none. */
+    private Optional<PartialCopy.Cursor> copyExtents(PartialCopy.Cursor start, ScanDeadline deadline) {
+        PeekingIterator<ExtentRow> extents = Iterators.peekingIterator(
+                version.scanExtents(start.segmentId(), start.offset()).iterator());
+        copier.forEachChunk(
+                Stream.generate(() -> extents.hasNext() && !deadline.hasPassed()
+                                ? Optional.of(extents.next())
+                                : Optional.<ExtentRow>empty())
+                        .takeWhile(Optional::isPresent)
+                        .flatMap(extent -> extent.flatMap(ChunkReference::of).stream()),
+                chunk -> copyDataChunk(chunk.key()));
+        return Optional.ofNullable(extents.hasNext() ? extents.peek() : null)
+                .map(next -> new PartialCopy.Cursor(next.segmentId(), next.startOffset()));
     }
 
     private long readHistoryEpoch(int containerId, PinnedVersion pinned) {

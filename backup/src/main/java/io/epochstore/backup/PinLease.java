@@ -7,8 +7,10 @@ import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.IntConsumer;
 import org.slf4j.LoggerFactory;
@@ -24,10 +26,13 @@ final class PinLease implements AutoCloseable {
     private final Scheduler scheduler;
     private final Duration timeout;
     private final long pinId;
+    private final String reason;
+    private final Map<Integer, PinnedVersion> versions = new ConcurrentHashMap<>();
     private final Set<Integer> pinnedContainerIds = new ConcurrentSkipListSet<>();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
-    PinLease(SourceCluster source, Environment environment, Duration timeout) {
+    PinLease(SourceCluster source, Environment environment, Duration timeout, String reason) {
+        this.reason = reason;
         this.source = source;
         this.scheduler = environment.scheduler();
         this.timeout = timeout;
@@ -41,21 +46,23 @@ final class PinLease implements AutoCloseable {
     }
 
     /** Returns a version of each of {@code containerIds} that contains everything acknowledged before the call. */
-    List<PinnedVersion> pinContainers(List<Integer> containerIds, String reason) {
+    List<PinnedVersion> pinContainers(List<Integer> containerIds) {
         return Parallel.map(scheduler, "create-pin", MAX_CONCURRENT_REQUESTS, containerIds, containerId -> {
             if (closed.isDone()) {
                 throw new BackupFailedException("the backup was cancelled");
             }
             // A request that fails may still have created the pin.
             pinnedContainerIds.add(containerId);
-            byte[] version = source.createPin(containerId, pinId, timeout, reason);
-            return PinnedVersion.readFrom(new BinaryReader("pin " + pinId, version), containerId);
+            PinnedVersion version = requestPin(containerId);
+            versions.put(containerId, version);
+            return version;
         });
     }
 
     /** Throws unless the pin of {@code containerId} has lasted until this call, so that the collector cannot explain an earlier absence. */
     void verifyPin(int containerId) {
-        if (!source.renewPin(containerId, pinId)) {
+        // A delayed copy of the request can create an ended pin again, but only for a later version.
+        if (!source.renewPin(containerId, pinId) || !requestPin(containerId).equals(versions.get(containerId))) {
             throw new BackupFailedException(
                     "pin %s of container %s has expired or was released; run the command again, which keeps the copied chunks"
                             .formatted(pinId, containerId));
@@ -72,6 +79,11 @@ final class PinLease implements AutoCloseable {
     public void close() {
         closed.complete(null);
         forEachPin(this::releasePin);
+    }
+
+    private PinnedVersion requestPin(int containerId) {
+        return PinnedVersion.readFrom(
+                new BinaryReader("pin " + pinId, source.createPin(containerId, pinId, timeout, reason)), containerId);
     }
 
     private void forEachPin(IntConsumer request) {

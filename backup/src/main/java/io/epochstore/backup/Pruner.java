@@ -41,6 +41,14 @@ public final class Pruner {
     /** {@code sweepPending} is true if uploads of interrupted backups may remain until a prune that follows the next backup. */
     public record Result(List<Long> droppedBackupIds, long deletedChunkCount, boolean sweepPending) {}
 
+    /** When a prune lists the repository. */
+    public enum Sweep {
+        NEVER,
+        /** If the catalog shows an interrupted backup or prune. */
+        IF_NEEDED,
+        ALWAYS
+    }
+
     public Pruner(Repository repository) {
         this.repository = repository;
         scheduler = repository.getEnvironment().scheduler();
@@ -53,16 +61,15 @@ public final class Pruner {
 
     /**
      * Drops the backups that {@code selectObsolete} returns for the retained ones, and completes any interrupted prune.
-     *
-     * @param forcesSweep whether to list the repository even if the catalog shows no interrupted backup
      */
-    public Result pruneBackups(UnaryOperator<List<Backup>> selectObsolete, boolean forcesSweep) {
+    public Result pruneBackups(UnaryOperator<List<Backup>> selectObsolete, Sweep sweep) {
         // The catalog changes first, so that no retained backup ever lacks an object.
         Catalog catalog = repository
                 .updateCatalog(current -> Optional.of(selectObsolete.apply(current.backups()))
                         .filter(obsolete -> !obsolete.isEmpty())
                         .map(current::dropBackups))
                 .orElseGet(repository::readCatalog);
+        catalog.verifyNotPromoted();
         boolean areDiffsComplete = catalog.dropped().isEmpty()
                 || !Parallel.map(
                                 scheduler,
@@ -71,16 +78,23 @@ public final class Pruner {
                                 repository.listContainerIds(),
                                 containerId -> tryDeleteDropped(catalog, containerId))
                         .contains(false);
-        boolean needsSweep =
-                forcesSweep || !areDiffsComplete || !catalog.attemptNumbers().isEmpty();
-        boolean isSwept = needsSweep && trySweep(catalog);
-        List<Backup> deleted = areDiffsComplete || isSwept ? catalog.dropped() : List.of();
-        if (isSwept || !deleted.isEmpty()) {
-            deleted.forEach(backup -> repository.deleteObjects(repository.listContainerIds().stream()
-                    .map(containerId -> Repository.formatManifestKey(backup.attemptNumber(), containerId))
-                    .toList()));
-            var _ = repository.updateCatalog(current ->
-                    Optional.of(current.completePrune(deleted, isSwept ? catalog.attemptNumbers() : List.of())));
+        boolean needsSweep = sweep == Sweep.ALWAYS
+                || !areDiffsComplete
+                || !catalog.attemptNumbers().isEmpty();
+        boolean isSwept = needsSweep && sweep != Sweep.NEVER && trySweep(catalog);
+        if (isSwept || !catalog.dropped().isEmpty()) {
+            catalog.dropped()
+                    .forEach(backup -> repository.deleteObjects(repository.listContainerIds().stream()
+                            .map(containerId -> Repository.formatManifestKey(backup.attemptNumber(), containerId))
+                            .toList()));
+            // What an incomplete diff has left is like the uploads of an interrupted attempt.
+            List<Integer> unswept = areDiffsComplete || isSwept
+                    ? List.of()
+                    : catalog.dropped().stream().map(Backup::attemptNumber).toList();
+            var _ = repository.updateCatalog(current -> Optional.of(current)
+                    .filter(latest -> !latest.isPromoted())
+                    .map(latest -> latest.completePrune(
+                            catalog.dropped(), isSwept ? catalog.attemptNumbers() : List.of(), unswept)));
         }
         return new Result(
                 catalog.dropped().stream().map(Backup::backupId).toList(),

@@ -8,6 +8,7 @@ import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Catalog;
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
@@ -82,7 +83,9 @@ public final class BackupSimulation {
     private void runPhases() {
         source.addBuckets(
                 BucketRecord.Role.LOG, TestCluster.listBucketNames("log", choices.drawElement(List.of(0, 0, 1, 3))));
-        source.createBackup();
+        site.runCommand("operator", source::openRepository);
+        // In some runs the first backup is a full copy of a busy cluster.
+        int firstBackupDelayMillis = choices.drawElement(List.of(0, 25_000));
         site.store.addObserver(this::observeRequest);
         site.store.setFaultInjector(this::chooseFault);
         List<CompletableFuture<Void>> tasks = new ArrayList<>();
@@ -94,6 +97,7 @@ public final class BackupSimulation {
                     () -> source.callOwner(
                             containerId, choices.drawOneIn(2) ? Container::compactNow : Container::collectNow)));
         }
+        site.sleep(Duration.ofMillis(firstBackupDelayMillis));
         tasks.add(repeatAction(3000, () -> tryBackup(source)));
         tasks.add(repeatAction(choices.drawMagnitude(3000, 100_000), () -> tryBackup(source)));
         IntStream.range(0, 2).forEach(_ -> tasks.add(repeatAction(10_000, this::tryPrune)));
@@ -106,6 +110,16 @@ public final class BackupSimulation {
         tasks.forEach(scheduler::await);
         List.copyOf(checks).forEach(scheduler::await);
 
+        for (int attemptCount = 0;
+                site.snapshotRepository().readCatalog().backups().isEmpty();
+                attemptCount++) {
+            require(attemptCount < MAX_RESTORE_ATTEMPTS, "BackupCompletes: none of " + attemptCount + " attempts did");
+            tryBackup(source);
+        }
+        if (choices.drawOneIn(3)) {
+            promoteBackup();
+            return;
+        }
         Backup backup =
                 choices.drawElement(site.snapshotRepository().readCatalog().backups());
         restoreSegment(backup);
@@ -149,7 +163,13 @@ public final class BackupSimulation {
         var settings =
                 new CopySettings(choices.drawMagnitude(1000, 1_000_000), 1000, choices.drawMagnitude(3000, 300_000));
         try {
-            tryCommand("backup", host -> cluster.createBackup(host, settings, pinTimeout, new Progress()))
+            tryCommand(
+                            "backup",
+                            host -> cluster.createBackup(
+                                    host,
+                                    settings,
+                                    new PinSettings(pinTimeout, choices.drawDuration(100, 20_000)),
+                                    new Progress()))
                     .ifPresent(backup -> require(
                             backup.damagedChunkCount() == 0,
                             "PinnedChunksExist: backup " + backup.backupId() + " found damaged chunks"));
@@ -160,13 +180,14 @@ public final class BackupSimulation {
 
     private void tryPrune() {
         UnaryOperator<List<Backup>> selectObsolete = backups -> backups.stream()
-                .limit(backups.size() - 1L)
+                .limit(Math.max(0, backups.size() - 1))
                 .filter(_ -> choices.drawOneIn(3))
                 .toList();
         try {
             tryCommand(
                     "prune",
-                    host -> new Pruner(host.openRepository()).pruneBackups(selectObsolete, choices.drawOneIn(4)));
+                    host -> new Pruner(host.openRepository())
+                            .pruneBackups(selectObsolete, choices.drawElement(List.of(Pruner.Sweep.values()))));
         } catch (CorruptObjectException failure) {
             throw new AssertionError("BackupsAreComplete: " + failure.getMessage(), failure);
         }
@@ -178,7 +199,60 @@ public final class BackupSimulation {
             return site.tryRunCommand(role, command);
         } catch (ObjectStoreException | BackupFailedException _) {
             return Optional.empty();
+        } catch (IllegalArgumentException refusal) {
+            require(
+                    site.snapshotRepository().readCatalog().isPromoted(),
+                    "CommandsAreAccepted: " + refusal.getMessage());
+            return Optional.empty();
         }
+    }
+
+    /** Promotes a random backup while backups and prunes still run, some of which resume only after the new cluster has written. */
+    private void promoteBackup() {
+        running = true;
+        List<CompletableFuture<Void>> tasks = List.of(
+                repeatAction(2000, () -> tryBackup(source)),
+                repeatAction(1000, this::tryPrune),
+                repeatAction(1000, this::tryPrune));
+        site.sleep(choices.drawDuration(1000, 10_000));
+        List<String> logNames = TestCluster.listBucketNames("target-log", choices.drawElement(List.of(0, 0, 3)));
+        Backup backup;
+        for (int attemptCount = 0; ; attemptCount++) {
+            require(
+                    attemptCount < MAX_RESTORE_ATTEMPTS,
+                    "RestoreCompletes: none of " + attemptCount + " promotions did");
+            Catalog catalog = site.snapshotRepository().readCatalog();
+            Backup selected = catalog.isPromoted()
+                    ? Iterables.find(catalog.backups(), retained -> retained.backupId() == catalog.promotedBackupId())
+                    : choices.drawElement(catalog.backups());
+            backup = selected;
+            try {
+                if (site.tryRunCommand("promote", host -> host.promoteBackup(selected, logNames))
+                        .isPresent()) {
+                    break;
+                }
+            } catch (BackupFailedException prunedOrComplete) {
+                if (catalog.isPromoted()) {
+                    break;
+                }
+            } catch (ObjectStoreException | FencedException | CorruptObjectException | IllegalArgumentException _) {
+                // The backup was just pruned, or a late request of a killed attempt has overtaken this one.
+            }
+        }
+        running = false;
+        var promoted = new TestCluster(
+                site, Host.toBucketNames(new Promotion(site.snapshotRepository(), backup).listFormatPrefixes()));
+        promoted.listContainerIds()
+                .forEach(containerId -> new RecordedSegment(site, promoted, containerId, "early").appendBytes(100));
+        tasks.forEach(scheduler::await);
+        site.store.setFaultInjector(_ -> new StoreFault.None());
+        verifyRestoredCluster(promoted, backup);
+        verifyBackups();
+        List.copyOf(checks).forEach(scheduler::await);
+        for (int containerId : promoted.listContainerIds()) {
+            promoted.callOwner(containerId, owner -> owner.getPins().releasePin(ClusterRestore.PROMOTION_PIN_ID));
+        }
+        verifyRestoredCluster(promoted, backup);
     }
 
     /** Restores a random segment of {@code backup} into the running source. */
@@ -247,8 +321,10 @@ public final class BackupSimulation {
         for (int containerId : restored.listContainerIds()) {
             List<Pin> pins =
                     restored.callOwner(containerId, owner -> owner.getPins().listPins());
-            require(pins.isEmpty(), "RestoredStoreIsSound: it has the pins " + pins);
-            new RecordedSegment(site, restored, containerId, "after-restore").appendBytes(100);
+            require(
+                    pins.stream().allMatch(pin -> pin.holder().equals("restore")),
+                    "RestoredStoreIsSound: it has the pins " + pins);
+            new RecordedSegment(site, restored, containerId, "segment-" + nextSegmentIndex++ + ".").appendBytes(100);
             restored.callOwner(containerId, Container::compactNow);
             restored.callOwner(containerId, Container::collectNow);
             restored.callOwner(containerId, owner -> owner.auditNow(0));
@@ -284,7 +360,7 @@ public final class BackupSimulation {
                 host -> new Pruner(host.openRepository())
                         .pruneBackups(
                                 backups -> backups.subList(0, choices.random().nextInt(backups.size())),
-                                /* forcesSweep= */ true));
+                                Pruner.Sweep.ALWAYS));
         verifyBackups();
         Set<String> leakedPaths = site.findLeakedObjects();
         require(
@@ -293,10 +369,9 @@ public final class BackupSimulation {
     }
 
     private void observeRequest(StoreRequest request) {
-        if (request.key().startsWith(TestSite.REPOSITORY + "/catalog/")
-                        && request.operation() == StoreRequest.Operation.CREATE
-                || (request.key().startsWith(TestSite.REPOSITORY)
-                        && request.operation() == StoreRequest.Operation.DELETE)) {
+        if ((request.key().startsWith(TestSite.REPOSITORY + "/catalog/")
+                        && request.operation() == StoreRequest.Operation.CREATE)
+                || (request.clientName().startsWith("prune") && request.operation() == StoreRequest.Operation.DELETE)) {
             if (choices.drawOneIn(DELETES_PER_CHECK)) {
                 checks.add(scheduler.forkAction("verify", this::verifyBackups));
             }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Repository;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.AttributeValue;
@@ -22,6 +24,7 @@ import io.epochstore.simulator.StoreRequest;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -66,7 +69,8 @@ class BackupTest {
             });
             assertThat(site.tryRunCommand(
                             "backup",
-                            host -> cluster.createBackup(host, TestSite.SMALL_PARTS, PIN_TIMEOUT, new Progress())))
+                            host -> cluster.createBackup(
+                                    host, TestSite.SMALL_PARTS, PinSettings.ofTimeout(PIN_TIMEOUT), new Progress())))
                     .isEmpty();
         }
 
@@ -78,7 +82,7 @@ class BackupTest {
                                     backups -> backups.stream()
                                             .filter(backup -> List.of(backupIds).contains(backup.backupId()))
                                             .toList(),
-                                    /* forcesSweep= */ false));
+                                    Pruner.Sweep.IF_NEEDED));
         }
 
         byte[] findSegmentChunk(String bucketName) {
@@ -358,6 +362,122 @@ class BackupTest {
 
             empty.appendBytes(1);
             fixture.segment.verifyRestored(fixture.cluster, backup, "copy");
+        });
+    }
+
+    @Test
+    void fullCopyReplacesItsPinsAndReadsEachChunkOnce() {
+        runScenario(fixture -> {
+            fixture.appendChunks(40);
+            List<StoreRequest> requests = fixture.recordRequests("backup");
+            Set<Long> pinIds = new HashSet<>();
+            CompletableFuture<Backup> backup = fixture.site
+                    .environment
+                    .scheduler()
+                    .fork(
+                            "backup",
+                            () -> fixture.site.runCommand(
+                                    "backup",
+                                    host -> fixture.cluster.createBackup(
+                                            host,
+                                            new CopySettings(200, 100_000, 0),
+                                            new PinSettings(PIN_TIMEOUT, Duration.ofMillis(500)),
+                                            new Progress())));
+            while (!backup.isDone()) {
+                fixture.segment.appendBytes(100);
+                fixture.cluster
+                        .<List<Pin>>callOwner(
+                                CONTAINER_ID, owner -> owner.getPins().listPins())
+                        .forEach(pin -> pinIds.add(pin.pinId()));
+            }
+
+            assertThat(pinIds).hasSizeGreaterThan(2);
+            assertThat(requests.stream().map(StoreRequest::key).filter(key -> key.matches("source0/.*/segment/.*")))
+                    .doesNotHaveDuplicates();
+            fixture.segment.verifyRestored(fixture.restoreBackup(backup.resultNow()), backup.resultNow());
+        });
+    }
+
+    @Test
+    void followerStaysCurrentThroughAnOutageAndEndsAtThePromotion() {
+        runScenario(fixture -> {
+            fixture.appendChunks(20);
+            Backup scheduled = fixture.cluster.createBackup();
+            TestSite.Host host = fixture.site.startHost("follower");
+            var follower = new CompletableFuture<Follower>();
+            CompletableFuture<Void> following = host.getEnvironment()
+                    .scheduler()
+                    .forkAction("follow", () -> {
+                        Repository repository = host.openRepository();
+                        follower.complete(new Follower(
+                                repository,
+                                new BackupCreator(
+                                        repository,
+                                        fixture.cluster.connect(host),
+                                        TestSite.SMALL_PARTS,
+                                        PinSettings.ofTimeout(PIN_TIMEOUT),
+                                        new Progress())));
+                        follower.resultNow().followCluster(Duration.ofSeconds(20), _ -> {});
+                    });
+            fixture.site.environment.scheduler().await(follower);
+            fixture.site.store.setFaultInjector(request -> request.key().startsWith(TestSite.REPOSITORY)
+                    ? new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT)
+                    : new StoreFault.None());
+            fixture.site.sleep(Duration.ofMinutes(2));
+            assertThat(follower.resultNow().getLag()).isGreaterThan(Duration.ofMinutes(2));
+            fixture.site.store.setFaultInjector(_ -> new StoreFault.None());
+            fixture.site.sleep(Duration.ofMinutes(1));
+            for (int index = 0; index < 60; index++) {
+                fixture.segment.appendBytes(1000);
+                fixture.site.sleep(Duration.ofSeconds(3));
+                assertThat(follower.resultNow().getLag()).isLessThan(Duration.ofSeconds(40));
+            }
+            List<Backup> backups =
+                    fixture.site.snapshotRepository().readCatalog().backups();
+            assertThat(backups).hasSizeBetween(4, 5).startsWith(scheduled);
+            List<StoreRequest> requests = fixture.recordRequests("promote");
+
+            List<String> bucketNames = fixture.site.runCommand(
+                    "promote", promoter -> promoter.promoteBackup(backups.getLast(), List.of()));
+
+            assertThat(listTouchedChunks(requests, "/segment/")).isEmpty();
+            var promoted = new TestCluster(fixture.site, bucketNames);
+            fixture.segment.verifyRestored(promoted, backups.getLast());
+            fixture.site.sleep(Duration.ofMinutes(1));
+            assertThat(following).isCompleted();
+            assertThatThrownBy(fixture.cluster::createBackup).hasMessageContaining("has been promoted");
+            assertThatThrownBy(() -> fixture.pruneBackups(1L)).hasMessageContaining("has been promoted");
+        });
+    }
+
+    @Test
+    void backupFailsIfItsPinHasEndedAlthoughADelayedRequestCreatedItAgain() {
+        runScenario(fixture -> {
+            TestCluster cluster = fixture.cluster;
+            fixture.appendChunks(3);
+            var release = new CompletableFuture<Void>();
+            fixture.site.store.setFaultInjector(request ->
+                    request.clientName().startsWith("backup") && request.key().matches("source0/.*/segment/.*")
+                            ? new StoreFault.Hold(release)
+                            : new StoreFault.None());
+            CompletableFuture<Backup> backup =
+                    fixture.site.environment.scheduler().fork("backup", cluster::createBackup);
+            fixture.site.sleep(Duration.ofSeconds(8));
+            long pinId = cluster.<List<Pin>>callOwner(
+                            CONTAINER_ID, owner -> owner.getPins().listPins())
+                    .getFirst()
+                    .pinId();
+            cluster.callOwner(CONTAINER_ID, owner -> owner.getPins().releasePin(pinId));
+            fixture.segment.delete();
+            cluster.callOwner(CONTAINER_ID, Container::collectNow);
+            cluster.callOwner(CONTAINER_ID, owner -> owner.getPins().createPin(pinId, PIN_TIMEOUT, "delayed"));
+
+            release.complete(null);
+
+            assertThatThrownBy(() -> fixture.site.environment.scheduler().await(backup))
+                    .isInstanceOf(BackupFailedException.class);
+            assertThat(fixture.site.snapshotRepository().readCatalog().backups())
+                    .isEmpty();
         });
     }
 

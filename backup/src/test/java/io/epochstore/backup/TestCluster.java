@@ -226,15 +226,21 @@ final class TestCluster {
         return result.orElse(null);
     }
 
-    Backup createBackup(Host host, CopySettings settings, Duration pinTimeout, Progress progress) {
-        Repository repository = Repository.openOrCreate(
+    Repository openRepository(Host host) {
+        return Repository.openOrCreate(
                 host.openRetryingBucket(TestSite.REPOSITORY), cluster, host.getEnvironment(), () -> {});
-        return new BackupCreator(repository, connect(host), settings, pinTimeout, progress).createBackup();
+    }
+
+    Backup createBackup(Host host, CopySettings settings, PinSettings pinSettings, Progress progress) {
+        Repository repository = openRepository(host);
+        return new BackupCreator(repository, connect(host), settings, pinSettings, progress).createBackup();
     }
 
     Backup createBackup() {
         return site.runCommand(
-                "backup", host -> createBackup(host, TestSite.SMALL_PARTS, Duration.ofMinutes(15), new Progress()));
+                "backup",
+                host -> createBackup(
+                        host, TestSite.SMALL_PARTS, PinSettings.ofTimeout(Duration.ofMinutes(15)), new Progress()));
     }
 
     SourceCluster connect(Host host) {

@@ -58,6 +58,27 @@ final class TestSite {
             return Repository.open(openRetryingBucket(REPOSITORY), getEnvironment())
                     .orElseThrow();
         }
+
+        /** Returns the names of the new cluster's format buckets. */
+        List<String> promoteBackup(Backup backup, List<String> logNames) {
+            var promotion = new Promotion(openRepository(), backup);
+            List<String> names = toBucketNames(promotion.listFormatPrefixes());
+            promotion.promoteBackup(
+                    new RestoreTarget(
+                            names.stream().map(this::openBucket).toList(),
+                            toBucketNames(promotion.listAddedPrefixes()),
+                            logNames,
+                            this::openBucket,
+                            _ -> {}),
+                    SMALL_PARTS);
+            return names;
+        }
+
+        static List<String> toBucketNames(List<String> prefixes) {
+            return prefixes.stream()
+                    .map(prefix -> REPOSITORY + "/" + prefix.substring(0, prefix.length() - 1))
+                    .toList();
+        }
     }
 
     private TestSite(Simulation simulation, Environment environment) {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,6 +110,32 @@ class BackupEndToEndTest {
             assertThat(runCommand(0, "backup", "create", repository, "--store=" + target, server))
                     .startsWith("Created backup 3 ");
             runCommand(0, "backup", "verify", repository);
+
+            CompletableFuture<String> follower = CompletableFuture.supplyAsync(
+                    () -> runCommand(
+                            ExitCodes.CONFLICT,
+                            "backup",
+                            "create",
+                            "--follow",
+                            "--interval=200ms",
+                            repository,
+                            "--store=" + target,
+                            server),
+                    Thread::startVirtualThread);
+            RunningCluster.waitUntil(() -> follower.isDone()
+                    || runCommand(0, "backup", "list", repository, "--json").matches("(?s).*\"backupId\":[4-9].*"));
+            String promotedStore = runCommand(0, "restore", "--promote", "--backup=3", repository)
+                    .replaceFirst("(?s).*the store (\\S+).*", "$1");
+            assertThat(follower.join()).startsWith("Created backup 4 ");
+            processes.killNodes();
+            processes.getZooKeeper().restartEmpty();
+            processes.setNodeStoreUri(promotedStore);
+            processes.startNodes();
+            assertThat(runCommand(0, "segment", "append", "truck", input, server))
+                    .contains("at offset 27000000");
+            runCommand(0, "pin", "release", "1", server);
+            runCommand(0, "container", "audit", "--all", server);
+            runCommand(0, "fsck", "--store=" + promotedStore);
         }
     }
 }

@@ -19,7 +19,7 @@ public record ChunkReference(ChunkKey key, int sizeBytes) {
     }
 
     /** Returns empty for a lost extent, and for one in a pack, which has a row of its own. */
-    static Optional<ChunkReference> of(ExtentRow extent) {
+    public static Optional<ChunkReference> of(ExtentRow extent) {
         if (extent.isLost() || extent.isPacked()) {
             return Optional.empty();
         }

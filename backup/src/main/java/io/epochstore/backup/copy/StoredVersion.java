@@ -10,10 +10,12 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.TableKey;
+import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.RowCodec;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Table;
+import io.epochstore.core.format.table.KeyBound;
 import io.epochstore.core.format.table.Row;
 import io.epochstore.core.format.table.TableChunkDecoder;
 import io.epochstore.core.format.table.TableView;
@@ -94,13 +96,24 @@ public final class StoredVersion {
 
     /** Scans the chunks that the rows reference. A log chunk occurs once for each of its extents. */
     public Stream<ChunkReference> scanDataChunks() {
-        var scannedRows = new MetadataView(manifest.containerId(), tables.withReadAhead(READ_AHEAD_BLOCKS));
         return Streams.stream(Iterators.concat(
-                scannedRows.scanPacks().map(ChunkReference::of).iterator(),
-                scannedRows
-                        .scanAllExtents()
+                scanPacks().iterator(),
+                scanExtents(0, 0)
                         .flatMap(extent -> ChunkReference.of(extent).stream())
                         .iterator()));
+    }
+
+    public Stream<ChunkReference> scanPacks() {
+        return new MetadataView(manifest.containerId(), tables.withReadAhead(READ_AHEAD_BLOCKS))
+                .scanPacks()
+                .map(ChunkReference::of);
+    }
+
+    /** Scans the extents of {@code segmentId} that end after {@code offset}, and those of all later segments. */
+    public Stream<ExtentRow> scanExtents(long segmentId, long offset) {
+        return tables.withReadAhead(READ_AHEAD_BLOCKS)
+                .scan(Table.EXTENTS.encodeKey(segmentId, offset + 1), KeyBound.afterPrefix(Table.EXTENTS.encodeKey()))
+                .map(codec::decodeExtent);
     }
 
     /**

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.TaggedFields;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -18,9 +19,13 @@ import java.util.stream.Stream;
  * @param backups the retained backups, oldest first. The latest one is never dropped
  * @param dropped the backups that a prune has dropped, and whose objects it may still have to delete
  * @param attemptNumbers the attempts that may have uploaded objects, and have not published a backup
+ * @param promotedBackupId the backup that has become a cluster, after which the catalog has no successor, or 0
  */
-public record Catalog(int number, List<Backup> backups, List<Backup> dropped, List<Integer> attemptNumbers) {
-    static final Catalog EMPTY = new Catalog(0, List.of(), List.of(), List.of());
+public record Catalog(
+        int number, List<Backup> backups, List<Backup> dropped, List<Integer> attemptNumbers, long promotedBackupId) {
+    static final Catalog EMPTY = new Catalog(0, List.of(), List.of(), List.of(), 0);
+
+    private static final int PROMOTED_BACKUP_TAG = 1;
 
     /** A sweep depends only on the highest number, so the list can omit the oldest ones. */
     private static final int MAX_ATTEMPT_NUMBERS = 64;
@@ -35,46 +40,71 @@ public record Catalog(int number, List<Backup> backups, List<Backup> dropped, Li
         return backups.isEmpty() ? Optional.empty() : Optional.of(backups.getLast());
     }
 
-    /** Returns whether every attempt that has uploaded an object pinned its versions no later than the latest backup did. */
+    /** Returns whether every attempt that has uploaded an object pinned its versions no later than the latest backup did. After a promotion, the cluster uploads too. */
     public boolean areAttemptsSuperseded() {
         return !backups.isEmpty()
+                && !isPromoted()
                 && attemptNumbers.stream()
                         .allMatch(attempt -> attempt <= backups.getLast().baseNumber());
     }
 
+    public boolean isPromoted() {
+        return promotedBackupId != 0;
+    }
+
+    public void verifyNotPromoted() {
+        checkArgument(
+                !isPromoted(),
+                "backup %s of the repository has been promoted to a cluster, so the repository cannot change",
+                promotedBackupId);
+    }
+
     /** Returns the successor that registers an attempt under its own number. */
     public Catalog addAttempt() {
-        return new Catalog(
-                number + 1,
-                backups,
-                dropped,
-                Stream.concat(attemptNumbers.stream(), Stream.of(number + 1))
-                        .skip(Math.max(0, attemptNumbers.size() + 1 - MAX_ATTEMPT_NUMBERS))
-                        .toList());
+        return createSuccessor(backups, dropped, Stream.concat(attemptNumbers.stream(), Stream.of(number + 1)), 0);
     }
 
     public Catalog addBackup(Backup backup) {
-        return new Catalog(
-                number + 1,
+        return createSuccessor(
                 Stream.concat(backups.stream(), Stream.of(backup)).toList(),
                 dropped,
-                omitElements(attemptNumbers, List.of(backup.attemptNumber())));
+                omitElements(attemptNumbers, List.of(backup.attemptNumber())).stream(),
+                0);
     }
 
     /** Returns the successor that drops {@code obsolete}, which must not contain the latest backup. */
     public Catalog dropBackups(List<Backup> obsolete) {
         checkArgument(
                 findLatest().filter(obsolete::contains).isEmpty(), "obsolete %s contains the latest backup", obsolete);
-        return new Catalog(
-                number + 1,
+        return createSuccessor(
                 omitElements(backups, obsolete),
                 Stream.concat(dropped.stream(), obsolete.stream()).toList(),
-                attemptNumbers);
+                attemptNumbers.stream(),
+                0);
     }
 
-    /** Returns the successor without the dropped backups {@code deleted} and the attempts {@code swept}. */
-    public Catalog completePrune(List<Backup> deleted, List<Integer> swept) {
-        return new Catalog(number + 1, backups, omitElements(dropped, deleted), omitElements(attemptNumbers, swept));
+    /** Returns the successor without the dropped backups {@code deleted} and the attempts {@code swept}, and with the attempts {@code unswept}. */
+    public Catalog completePrune(List<Backup> deleted, List<Integer> swept, List<Integer> unswept) {
+        return createSuccessor(
+                backups,
+                omitElements(dropped, deleted),
+                Stream.concat(omitElements(attemptNumbers, swept).stream(), unswept.stream()),
+                0);
+    }
+
+    public Catalog promoteBackup(Backup backup) {
+        return createSuccessor(backups, dropped, attemptNumbers.stream(), backup.backupId());
+    }
+
+    private Catalog createSuccessor(
+            List<Backup> newBackups, List<Backup> newDropped, Stream<Integer> newAttempts, long newPromotedId) {
+        verifyNotPromoted();
+        List<Integer> highestAttempts = newAttempts
+                .distinct()
+                .sorted(Comparator.reverseOrder())
+                .limit(MAX_ATTEMPT_NUMBERS)
+                .toList();
+        return new Catalog(number + 1, newBackups, newDropped, highestAttempts.reversed(), newPromotedId);
     }
 
     private static <T> List<T> omitElements(List<T> elements, List<T> omitted) {
@@ -88,15 +118,19 @@ public record Catalog(int number, List<Backup> backups, List<Backup> dropped, Li
         writer.writeList(backups, Backup::writeTo)
                 .writeList(dropped, Backup::writeTo)
                 .writeList(attemptNumbers, (attempt, list) -> list.writeVarInt(attempt));
+        if (isPromoted()) {
+            TaggedFields.writeField(writer, PROMOTED_BACKUP_TAG, field -> field.writeVarLong(promotedBackupId));
+        }
     }
 
     static Catalog readFrom(BinaryReader reader, int number) {
-        var catalog = new Catalog(
+        return new Catalog(
                 number,
                 reader.readList(Backup::readFrom),
                 reader.readList(Backup::readFrom),
-                reader.readList(BinaryReader::readVarInt));
-        var _ = TaggedFields.readFrom(reader);
-        return catalog;
+                reader.readList(BinaryReader::readVarInt),
+                TaggedFields.readFrom(reader, PROMOTED_BACKUP_TAG)
+                        .readField(PROMOTED_BACKUP_TAG, BinaryReader::readVarLong)
+                        .orElse(0L));
     }
 }

@@ -36,7 +36,11 @@ public final class ChunkDirectory implements ObjectStore {
 
     /** Returns the key that the chunk {@code key} has in the repository's bucket. */
     public String formatPath(String key) {
-        return prefix + "b" + layout.locate(key) + "/" + key;
+        return formatBucketPrefix(layout.locate(key)) + key;
+    }
+
+    public String formatBucketPrefix(int bucketIndex) {
+        return prefix + "b" + bucketIndex + "/";
     }
 
     @Override

@@ -27,13 +27,13 @@ class RepositoryFormatTest {
     @Test
     void catalogHasItsGoldenBytes() {
         var backup = new Backup(2, 5, 4, 16, 17, List.of(3), 18, 19, 1);
-        var catalog = new Catalog(9, List.of(backup), List.of(), List.of(1, 8));
+        var catalog = new Catalog(9, List.of(backup), List.of(), List.of(1, 8), 2);
 
         verifyBody(
                 catalog,
                 catalog::writeTo,
                 reader -> Catalog.readFrom(reader, 9),
-                "01 18 02 05 04 0000000000000010 0000000000000011 0103 12 13 01" + "00" + "02 01 08");
+                "01 18 02 05 04 0000000000000010 0000000000000011 0103 12 13 01" + "00" + "02 01 08" + "01 01 02");
     }
 
     @Test

@@ -6,6 +6,8 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstore.backup.BackupCreator;
 import io.epochstore.backup.BackupVerifier;
+import io.epochstore.backup.Follower;
+import io.epochstore.backup.PinSettings;
 import io.epochstore.backup.Pruner;
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
@@ -95,6 +97,7 @@ public final class BackupCommands {
                             description =
                                     "How long the cluster keeps chunks for a backup that was killed or has lost contact.")
                     Duration pinTimeout,
+            @ArgGroup(exclusive = false, heading = "To keep a replica:%n") @Nullable FollowOptions follow,
             @Mixin CopyOptions copy,
             @Mixin ConnectionOptions connection,
             @Mixin ResultPrinter printer) {
@@ -117,18 +120,18 @@ public final class BackupCommands {
                     repository,
                     new ConnectedCluster(client.getAdmin().getPins(), store),
                     copy.toSettings(),
-                    pinTimeout,
+                    PinSettings.ofTimeout(pinTimeout),
                     copy.getProgress());
-            Backup backup = runReleasingPinsOnExit(creator);
-            printer.printResult(
-                    Summary.of(backup),
-                    "Created backup %s with %s new chunks (%s MB) in %s s"
-                            .formatted(
-                                    backup.backupId(),
-                                    backup.addedChunkCount(),
-                                    TextTable.formatMegabytes(backup.addedBytes()),
-                                    Summary.of(backup).durationSeconds()));
-            throwIfDamaged(backup);
+            releasePinsOnExit(creator);
+            if (follow == null) {
+                Backup backup = creator.createBackup();
+                printCreation(backup, printer);
+                throwIfDamaged(backup);
+            } else {
+                follow.followCluster(new Follower(repository, creator), backup -> printCreation(backup, printer));
+                throw new CommandFailedException(
+                        ExitCodes.CONFLICT, "the repository has been promoted to a cluster, and accepts no backup");
+            }
         }
     }
 
@@ -219,7 +222,7 @@ public final class BackupCommands {
             }
             var pruner = new Pruner(repository);
             try (var _ = new ProgressReporter(spec, () -> pruner.getDeletedChunkCount() + " chunks deleted")) {
-                Pruner.Result result = pruner.pruneBackups(selectObsolete, options.forcesSweep());
+                Pruner.Result result = pruner.pruneBackups(selectObsolete, options.getSweep());
                 printer.printResult(
                         result,
                         "Dropped the backups %s, and deleted %s chunks%s"
@@ -242,11 +245,21 @@ public final class BackupCommands {
         }
     }
 
-    private static Backup runReleasingPinsOnExit(BackupCreator creator) {
+    private static void releasePinsOnExit(BackupCreator creator) {
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> Uninterruptibles.joinUninterruptibly(
                         Thread.startVirtualThread(creator::releasePins), RELEASE_TIMEOUT)));
-        return creator.createBackup();
+    }
+
+    private static void printCreation(Backup backup, ResultPrinter printer) {
+        printer.printResult(
+                Summary.of(backup),
+                "Created backup %s with %s new chunks (%s MB) in %s s"
+                        .formatted(
+                                backup.backupId(),
+                                backup.addedChunkCount(),
+                                TextTable.formatMegabytes(backup.addedBytes()),
+                                Summary.of(backup).durationSeconds()));
     }
 
     private static void printSegments(Repository repository, Backup backup, String namePrefix, ResultPrinter printer) {

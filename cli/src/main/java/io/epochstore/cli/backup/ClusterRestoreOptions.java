@@ -1,9 +1,12 @@
 package io.epochstore.cli.backup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.ImmutableMap;
 import io.epochstore.backup.ClusterRestore;
+import io.epochstore.backup.Promotion;
 import io.epochstore.backup.RestoreTarget;
-import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Catalog;
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.cli.config.BucketSafetyOption;
 import io.epochstore.cli.output.ResultPrinter;
@@ -14,6 +17,9 @@ import io.epochstore.runtime.Environment;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -22,10 +28,9 @@ import picocli.CommandLine.Option;
 final class ClusterRestoreOptions {
     @Option(
             names = "--store",
-            required = true,
             paramLabel = "URI",
             description = "The new cluster's comma-separated format buckets: as many as the original has, and empty.")
-    private String formatUris;
+    private @Nullable String formatUris;
 
     @Option(
             names = "--added-store",
@@ -34,24 +39,76 @@ final class ClusterRestoreOptions {
     private @Nullable String addedUris;
 
     @Option(
+            names = "--promote",
+            description =
+                    "Instead of --store: copy nothing, and make the repository itself the store. It then accepts no further backup.")
+    private boolean promote;
+
+    @Option(
             names = "--log-store",
             paramLabel = "URI",
             description =
-                    "One or three comma-separated empty buckets for the log. By default it is in those of --store.")
+                    "One or three comma-separated empty buckets for the log. By default it is in the chunk buckets.")
     private @Nullable String logUris;
+
+    void validateOptions() {
+        checkArgument(
+                promote ? formatUris == null && addedUris == null : formatUris != null,
+                "specify either --store, with any --added-store, or --promote");
+    }
 
     void restoreCluster(
             Repository repository,
+            StoreUri repositoryUri,
             BackupSelection selection,
             BucketSafetyOption safety,
             CopyOptions copy,
             ResultPrinter printer) {
-        Environment environment = repository.getEnvironment();
-        List<StoreUri> addedBuckets = parseUris(addedUris);
+        if (promote) {
+            Catalog catalog = repository.readCatalog();
+            var promotion = new Promotion(
+                    repository,
+                    selection.selectBackup(
+                            repository, Optional.of(catalog.promotedBackupId()).filter(_ -> catalog.isPromoted())));
+            useTarget(
+                    repository.getEnvironment(),
+                    promotion.listFormatPrefixes().stream()
+                            .map(repositoryUri::appendPrefix)
+                            .toList(),
+                    promotion.listAddedPrefixes().stream()
+                            .map(repositoryUri::appendPrefix)
+                            .toList(),
+                    safety,
+                    printer,
+                    target -> promotion.promoteBackup(target, copy.toSettings()));
+        } else {
+            try (var _ = copy.startReporter()) {
+                useTarget(
+                        repository.getEnvironment(),
+                        parseUris(formatUris),
+                        parseUris(addedUris),
+                        safety,
+                        printer,
+                        target -> {
+                            var restore = new ClusterRestore(repository, target, copy.toSettings(), copy.getProgress());
+                            return restore.restoreBackup(
+                                    selection.selectBackup(repository, restore.findBegunBackupId()));
+                        });
+            }
+        }
+    }
+
+    private void useTarget(
+            Environment environment,
+            List<StoreUri> formatBuckets,
+            List<StoreUri> addedBuckets,
+            BucketSafetyOption safety,
+            ResultPrinter printer,
+            Function<RestoreTarget, ClusterRestore.Result> restore) {
         List<StoreUri> logBuckets = parseUris(logUris);
-        try (S3Stores stores = S3Stores.open(parseUris(formatUris), environment, ByteBufAllocator.DEFAULT, "restore");
-                var _ = copy.startReporter()) {
-            var target = new RestoreTarget(
+        try (S3Stores stores = S3Stores.open(formatBuckets, environment, ByteBufAllocator.DEFAULT, "restore")) {
+            BucketSafetyOption.verifyNewStore(stores);
+            ClusterRestore.Result result = restore.apply(new RestoreTarget(
                     stores.getBuckets(),
                     addedBuckets.stream().map(StoreUri::toString).toList(),
                     logBuckets.stream().map(StoreUri::toString).toList(),
@@ -60,16 +117,14 @@ final class ClusterRestoreOptions {
                             editor,
                             Stream.concat(addedBuckets.stream(), logBuckets.stream())
                                     .toList(),
-                            environment));
-            var restore = new ClusterRestore(repository, target, copy.toSettings(), copy.getProgress());
-            Backup backup = selection.selectBackup(repository, restore.findBegunBackupId());
-            BucketSafetyOption.verifyNewStore(stores);
-            printResult(restore.restoreBackup(backup), printer);
-            BackupCommands.throwIfDamaged(backup);
+                            environment)));
+            printResult(
+                    result, formatBuckets.stream().map(StoreUri::toString).collect(Collectors.joining(",")), printer);
+            BackupCommands.throwIfDamaged(result.backup());
         }
     }
 
-    private static void printResult(ClusterRestore.Result result, ResultPrinter printer) {
+    private void printResult(ClusterRestore.Result result, String store, ResultPrinter printer) {
         List<HistoryReport.ForkedSegment> segments = result.containers().stream()
                 .flatMap(container -> container.segments().stream())
                 .toList();
@@ -84,11 +139,21 @@ final class ClusterRestoreOptions {
                         "startTime",
                         startTime.toString(),
                         "segmentCount",
-                        segments.size()),
+                        segments.size(),
+                        "store",
+                        store),
                 """
                 Restored backup %s of %s, with %s segments. Every segment has a new id.
-                Start the nodes with this store and an empty ZooKeeper.
-                Retention is paused until 'epochstore cluster resume-retention'.""".formatted(result.backup().backupId(), startTime, segments.size()));
+                Start the nodes with an empty ZooKeeper and the store %s
+                Retention is paused until 'epochstore cluster resume-retention'.%s""".formatted(
+                                result.backup().backupId(),
+                                startTime,
+                                segments.size(),
+                                store,
+                                promote
+                                        ? "\nNo inherited chunk is deleted until 'epochstore pin release "
+                                                + ClusterRestore.PROMOTION_PIN_ID + "', which ends the backups."
+                                        : ""));
     }
 
     private static List<StoreUri> parseUris(@Nullable String uris) {

@@ -2,6 +2,7 @@ package io.epochstore.cli.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.backup.Pruner;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.cli.config.Quantities;
 import java.time.Duration;
@@ -39,8 +40,8 @@ final class PruneOptions {
         checkArgument(keptCount != null || keptAge != null || sweep, "specify --keep-last, --keep-within or --sweep");
     }
 
-    boolean forcesSweep() {
-        return sweep;
+    Pruner.Sweep getSweep() {
+        return sweep ? Pruner.Sweep.ALWAYS : Pruner.Sweep.IF_NEEDED;
     }
 
     boolean isDryRun() {

@@ -23,11 +23,15 @@ final class RepositoryOption {
             description = "The bucket or prefix of the backups: s3://bucket[/prefix][?endpoint=URL&region=NAME].")
     private String uri;
 
-    /** Makes no request. */
-    S3Stores openBucket(Environment environment) {
+    StoreUri parseUri() {
         List<StoreUri> uris = StoreUri.parseList(uri);
         checkArgument(uris.size() == 1, "--repository must be one URI, but lists %s", uris.size());
-        return S3Stores.open(uris, environment, ByteBufAllocator.DEFAULT, "backup");
+        return uris.getFirst();
+    }
+
+    /** Makes no request. */
+    S3Stores openBucket(Environment environment) {
+        return S3Stores.open(List.of(parseUri()), environment, ByteBufAllocator.DEFAULT, "backup");
     }
 
     /** Runs {@code action} on the existing repository. */

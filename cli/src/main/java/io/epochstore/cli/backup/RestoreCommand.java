@@ -42,10 +42,13 @@ public final class RestoreCommand implements Runnable {
 
     @Override
     public void run() {
-        checkArgument((cluster == null) != (segments == null), "specify either --store or --segment");
+        checkArgument((cluster == null) != (segments == null), "specify one of --store, --promote and --segment");
+        if (cluster != null) {
+            cluster.validateOptions();
+        }
         repositoryOption.useRepository(repository -> {
             if (cluster != null) {
-                cluster.restoreCluster(repository, selection, safety, copy, printer);
+                cluster.restoreCluster(repository, repositoryOption.parseUri(), selection, safety, copy, printer);
             } else if (segments != null) {
                 segments.restoreSegments(repository, selection.selectBackup(repository), connection, copy, printer);
             }

@@ -24,7 +24,6 @@ import io.epochstore.core.format.layout.OwnerRecords;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.BucketRouter;
-import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
@@ -60,6 +59,7 @@ public final class BucketEditor {
     private final BucketConnector connector;
     private final Environment environment;
     private boolean unsafeAccepted;
+    private boolean chunksAccepted;
 
     /** Each of {@code formatBuckets} retries its requests. */
     public BucketEditor(
@@ -82,6 +82,11 @@ public final class BucketEditor {
     /** Sets whether nodes skip the safety checks of the buckets that this editor adds or relocates. Call it before a change. */
     public void setUnsafeAccepted(boolean accepted) {
         unsafeAccepted = accepted;
+    }
+
+    /** Sets whether an added bucket may already hold chunks of containers, as one of a promoted backup does. */
+    public void setChunksAccepted(boolean accepted) {
+        chunksAccepted = accepted;
     }
 
     public BucketRecord readRecord() {
@@ -565,19 +570,14 @@ public final class BucketEditor {
     private UUID establishIdentity(String uri) {
         ObjectStore bucket = openBucket(uri);
         var _ = records.readIdentity(bucket);
-        String cursor = null;
-        do {
-            ListPage page = bucket.list("", cursor);
-            for (ListPage.Entry object : page.objects()) {
-                checkArgument(
-                        object.key().equals(ClusterRecord.KEY)
-                                || object.key().startsWith(OwnerRecords.KEY_PREFIX)
-                                || ProbeObjects.isProbeKey(object.key()),
-                        "%s is not empty",
-                        uri);
-            }
-            cursor = page.nextCursor();
-        } while (cursor != null);
+        checkArgument(
+                chunksAccepted
+                        || KeyListing.streamKeys(bucket, "")
+                                .allMatch(key -> key.equals(ClusterRecord.KEY)
+                                        || key.startsWith(OwnerRecords.KEY_PREFIX)
+                                        || ProbeObjects.isProbeKey(key)),
+                "%s is not empty",
+                uri);
         records.createIdentity(
                 bucket,
                 new UUID(environment.random().nextLong(), environment.random().nextLong()));

@@ -61,11 +61,14 @@ public final class PinRequests {
                         ErrorCode.OVERLOADED,
                         "container " + context.store().containerId() + " has " + MAX_PINS
                                 + " pins; see 'epochstore pin list'"));
-        if (!pin.released() && pin.selector() instanceof PinSelector.Version(PinnedVersion version)) {
+        if (pin.released()) {
+            throw new ContainerException(
+                    ErrorCode.OVERLOADED, "pin " + pinId + " has ended, and its keys are still being removed");
+        }
+        if (pin.selector() instanceof PinSelector.Version(PinnedVersion version)) {
             return version;
         }
-        throw new ContainerException(
-                ErrorCode.INVALID_ARGUMENT, "pin " + pinId + " is released, or is not of a backup");
+        throw new ContainerException(ErrorCode.INVALID_ARGUMENT, "pin " + pinId + " is not of a backup");
     }
 
     /** See {@link PinStore#renewPin}. */

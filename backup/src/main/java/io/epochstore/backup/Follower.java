@@ -1,0 +1,96 @@
+package io.epochstore.backup;
+
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Repository;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Clock;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a repository current with one backup after another, each of which replaces an earlier one of this instance. */
+public final class Follower {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Follower.class);
+
+    /** A verification or restore that selects the latest backup has two intervals to start. */
+    private static final int KEPT_BACKUP_COUNT = 3;
+
+    private final Repository repository;
+    private final BackupCreator creator;
+    private final Clock clock;
+    private final Deque<Backup> ownBackups = new ArrayDeque<>();
+    private volatile long coveredTimeMillis;
+
+    /** Reads the catalog. Blocks. */
+    public Follower(Repository repository, BackupCreator creator) {
+        this.repository = repository;
+        this.creator = creator;
+        clock = repository.getEnvironment().clock();
+        coveredTimeMillis = repository
+                .readCatalog()
+                .findLatest()
+                .map(Backup::startTimeMillis)
+                .orElseGet(clock::currentTimeMillis);
+    }
+
+    /** Returns the age of the oldest operation that the repository may lack, or before the first backup that of this instance. Thread-safe. */
+    public Duration getLag() {
+        return Duration.ofMillis(Math.max(0, clock.currentTimeMillis() - coveredTimeMillis));
+    }
+
+    /** Starts a backup every {@code interval}, or when the previous one ends. Repeats a failed one, and returns once the repository is promoted. */
+    public void followCluster(Duration interval, Consumer<Backup> onPublished) {
+        while (true) {
+            long startNanos = clock.nanoTime();
+            Optional<Backup> published;
+            try {
+                if (repository.readCatalog().isPromoted()) {
+                    return;
+                }
+                published = Optional.of(creator.createBackup());
+            } catch (CancellationException cancellation) {
+                throw cancellation;
+            } catch (RuntimeException failure) {
+                LOGGER.warn(
+                        "The backup failed and will be repeated; the lag is {} s: {}",
+                        getLag().toSeconds(),
+                        failure.getMessage());
+                published = Optional.empty();
+            }
+            published.ifPresent(backup -> {
+                coveredTimeMillis = backup.startTimeMillis();
+                ownBackups.addLast(backup);
+                onPublished.accept(backup);
+                dropReplacedBackups();
+            });
+            repository
+                    .getEnvironment()
+                    .scheduler()
+                    .sleep(Duration.ofNanos(Math.max(0, startNanos + interval.toNanos() - clock.nanoTime())));
+        }
+    }
+
+    /** Omits the sweep, whose listing would delay the next backup. */
+    private void dropReplacedBackups() {
+        List<Backup> replaced = ownBackups.stream()
+                .limit(Math.max(0, ownBackups.size() - KEPT_BACKUP_COUNT))
+                .toList();
+        try {
+            new Pruner(repository)
+                    .pruneBackups(
+                            backups ->
+                                    backups.stream().filter(replaced::contains).toList(),
+                            Pruner.Sweep.NEVER);
+            ownBackups.removeAll(replaced);
+        } catch (ObjectStoreException | CorruptObjectException | IllegalArgumentException failure) {
+            LOGGER.warn("The prune failed and will be repeated: {}", failure.getMessage());
+        }
+    }
+}
