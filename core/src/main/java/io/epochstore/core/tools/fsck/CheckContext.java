@@ -53,11 +53,9 @@ record CheckContext(
         try {
             // The rereads of all failed items share one timeout.
             return inspector.getStore().rereadOnFailure(() -> {
-                List<Failure<T>> remaining = findFailures(
-                        concurrency,
-                        failures.isEmpty() ? items : Lists.transform(failures, Failure::item),
-                        verifier,
-                        isReferenced);
+                List<Failure<T>> remaining = failures.isEmpty()
+                        ? selectReferenced(findFailures(concurrency, items, verifier), isReferenced)
+                        : findFailures(concurrency, Lists.transform(failures, Failure::item), verifier);
                 failures.clear();
                 failures.addAll(remaining);
                 if (!failures.isEmpty()) {
@@ -70,8 +68,11 @@ record CheckContext(
                     .noneMatch(failure -> failure.exception().getKey().equals(confirmed.getKey()))) {
                 throw confirmed;
             }
-            failures.forEach(failure -> findings.addDamage(failure.exception()));
-            return false;
+            // The owner may have collected an item during the rereads.
+            List<Failure<T>> damage =
+                    inspector.getStore().rereadOnFailure(() -> selectReferenced(failures, isReferenced));
+            damage.forEach(failure -> findings.addDamage(failure.exception()));
+            return damage.isEmpty();
         } finally {
             findings.addToTotal(Total.CHECKED_OBJECTS, items.size());
         }
@@ -99,8 +100,7 @@ record CheckContext(
         return fraction >= 1 || (fraction > 0 && environment.random().nextDouble() < fraction);
     }
 
-    private <T> List<Failure<T>> findFailures(
-            int concurrency, List<T> items, ToLongFunction<T> verifier, BiPredicate<Version, T> isReferenced) {
+    private <T> List<Failure<T>> findFailures(int concurrency, List<T> items, ToLongFunction<T> verifier) {
         List<Failure<T>> failures = Parallel.map(
                         environment.scheduler(), "fsck-object", concurrency, items, item -> tryVerify(item, verifier))
                 .stream()
@@ -110,6 +110,11 @@ record CheckContext(
             // An operator may have retired the bucket since the check began.
             inspector.getStore().buckets().loadRecord();
         }
+        return failures;
+    }
+
+    /** After an absence this costs a recovery, which is too slow for every reread. */
+    private <T> List<Failure<T>> selectReferenced(List<Failure<T>> failures, BiPredicate<Version, T> isReferenced) {
         if (failures.stream().anyMatch(failure -> failure.exception().isMissing())) {
             inspector.refreshVersion();
         }

@@ -15,8 +15,10 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,6 +33,9 @@ public final class ChunkVerifier {
     private final UUID clusterId;
     private final Scheduler scheduler;
     private final AtomicInteger activeExtentCount = new AtomicInteger();
+
+    /** A reread of a large extent starts at the part that failed, so that persistent damage costs one request. */
+    private final Map<ChunkExtent, Long> failedOffsets = new ConcurrentHashMap<>();
 
     public ChunkVerifier(ObjectStore objects, UUID clusterId, Scheduler scheduler) {
         this.objects = objects;
@@ -76,18 +81,28 @@ public final class ChunkVerifier {
 
     /** Reads the parts in parallel while few extents are in progress, as when one container holds most of the data. */
     private void verifyLargeExtent(ChunkReader chunks, ChunkExtent extent) {
+        Long failedOffset = failedOffsets.remove(extent);
+        if (failedOffset != null) {
+            verifyPart(chunks, extent, failedOffset);
+        }
         List<Long> offsets = Stream.iterate(
                         extent.startOffset(), offset -> offset < extent.getEndOffset(), offset -> offset + READ_BYTES)
                 .toList();
         int concurrency =
                 Math.clamp(TARGET_CONCURRENT_READS / activeExtentCount.incrementAndGet(), 1, MAX_READS_PER_EXTENT);
         try {
-            Parallel.forEach(scheduler, "fsck-payload", concurrency, offsets, offset -> {
-                int length = (int) Math.min(READ_BYTES, extent.getEndOffset() - offset);
-                chunks.readRange(extent, offset, length).release();
-            });
+            Parallel.forEach(scheduler, "fsck-payload", concurrency, offsets, offset -> verifyPart(chunks, extent, offset));
         } finally {
             activeExtentCount.decrementAndGet();
+        }
+    }
+
+    private void verifyPart(ChunkReader chunks, ChunkExtent extent, long offset) {
+        try {
+            chunks.readRange(extent, offset, (int) Math.min(READ_BYTES, extent.getEndOffset() - offset)).release();
+        } catch (CorruptObjectException failure) {
+            failedOffsets.put(extent, offset);
+            throw failure;
         }
     }
 
