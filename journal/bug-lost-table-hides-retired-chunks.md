@@ -1,5 +1,6 @@
 # A lost table chunk hid the intact chunks of a retired bucket
 
+- **Closed** by [repair by proof](repair-by-proof.md). The regression below is gone: a retired bucket supplies only bytes, never rows. `LostChunkBucketTest` has its scenario. The rest of this entry describes the earlier repair.
 - **Found by** an independent model tester of [the repair from a retired chunk bucket](bug-chunk-bucket-without-identity.md).
 - **Symptom.** With a corrupt table chunk in another bucket, `repair` dropped segments whose chunks were intact in the retired one.
 - **Cause.** That bucket was listed only if the check had found a reference to it, and the references were in the damaged chunk.

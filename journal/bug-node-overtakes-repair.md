@@ -1,5 +1,7 @@
 # A node could overtake the repair of a last journal record
 
+- **Closed** by [repair by proof](repair-by-proof.md). A terminal record ends the history before anything is read. If a node claims that epoch first, the repair ends the node's epoch and keeps the reported key. `ReportedKeyRepairTest` and `model/terminal_record.pml` check it. The rest of this entry describes the earlier repair.
+
 **Found by** the model developers, by reasoning, and reproduced in a simulated test.
 
 **Symptom.** During `repair --object` with the next journal key, a node claimed the next epoch. The key was then no longer free, and the repair ended without a report.

@@ -1,5 +1,6 @@
-# After a restore, `repair` dropped segments and bytes that a stored chunk held (partly open)
+# After a restore, `repair` dropped segments and bytes that a stored chunk held
 
+- **Closed** by [repair by proof](repair-by-proof.md). Only a stored start offset or deletion proves a truncation. `MixedBackupSimulationTest` now requires every stored byte of both backups, also for seeds 391 and 980. The rest of this entry describes the earlier repair.
 - **Found by** an independent model tester, who saw once that two segments were absent until a second repair. That store was not kept. A simulation that mixes two backups
   by object then showed the symptom in 11 of 400 seeds, and missing bytes in 34 more.
 - **Causes and fixes.**

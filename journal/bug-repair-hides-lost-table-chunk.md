@@ -1,5 +1,6 @@
-# `repair` can miss a table chunk that is lost together with several journal records (partly open)
+# `repair` can miss a table chunk that is lost together with several journal records
 
+- **Closed** by [repair by proof](repair-by-proof.md). A journal version that no snapshot and consecutive deltas prove suspends every segment. The expected failure is an ordinary test. The rest of this entry describes the earlier repair.
 - **Found by** the model author of [the fix for one lost record](bug-repair-restores-outdated-rows.md), and by the repair simulation.
 - **Symptom.** A seal, a retention change, a deletion or a writer's sequence is undone without a report, or an empty segment disappears.
 - **Cause.** With several lost records, an absent chunk passes for a collected or unwritten one. No exact rule exists with today's objects: the loss of a checkpoint's record,

@@ -1,5 +1,6 @@
-# After a restore, `repair` ignored the only copy of bytes whose rows were lost (partly open)
+# After a restore, `repair` ignored the only copy of bytes whose rows were lost
 
+- **Closed** by [repair by proof](repair-by-proof.md). A chunk's epoch names its history, and the fork lengths decide whether it counts. Chunks of formats 1 to 5 go to lost+found, or are used with `--assume-one-history`. The expected failures are ordinary tests. The rest of this entry describes the earlier repair.
 - **Found by** an independent model tester of [the fix for another epoch's copy](bug-audit-deletes-earlier-epoch-copy.md).
 - **Symptom.** One of two buckets was restored from before a compaction. After `repair`, up to 16 of 40 segments were absent or truncated, although the compaction's output had their bytes.
 - **Causes.** A chunk of the restored epoch's successor was used only if a surviving row named a missing chunk. If the takeover found damage and skipped no epoch, it was never used.

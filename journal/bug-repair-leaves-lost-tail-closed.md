@@ -1,5 +1,6 @@
-# After the loss of a few last journal records, a repaired container stayed closed (partly open)
+# After the loss of a few last journal records, a repaired container stayed closed
 
+- **Closed** by [repair by proof](repair-by-proof.md). A repair starts a new history, which no earlier position blocks, and suspends instead of sealing. A loss that leaves no trace in the store still needs the key that the node reports. The rest of this entry describes the earlier repair.
 - **Found by** an independent model tester of [the fix for a lost journal tail](bug-repair-discards-lost-journal-tail.md).
 - **Symptom.** The store lost the last 3 to 5 journal records. `repair` exited with 0, and 2 of 31 containers kept answering `DATA_CORRUPTED`.
 - **Cause.** The lost records had checkpointed and collected the whole log. No object stated its end, so the repair recorded a lower one than the cluster's evidence had.

@@ -1,5 +1,6 @@
-# `repair` restored the bytes of a discarded history (partly open)
+# `repair` restored the bytes of a discarded history
 
+- **Closed** by [repair by proof](repair-by-proof.md). Fork lengths are explicit, in the tables and in the history's first epoch record. Without both, the unreferenced chunks of ancestors go to lost+found. The expected failure is an ordinary test. The rest of this entry describes the earlier repair.
 - **Found by** the model author of [the fix for unreferenced copies](bug-repair-ignores-unreferenced-copies.md), and reproduced in a simulated test.
 - **Symptom.** A store was restored from backups of different ages, and a table chunk was lost before the audit. An independent model tester showed that a later loss sufficed,
   if it included the quarantine rows of the discarded chunks. After `repair`, a segment had bytes of the discarded history beyond its end, and was reported only as uncertain.

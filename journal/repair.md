@@ -1,5 +1,7 @@
 # Repair without a copy
 
+[Repair by proof](repair-by-proof.md) has replaced this design.
+
 ## Problem
 
 One flipped bit in a table chunk, a journal record or a live log header made its container unavailable until an intact copy was restored.

@@ -19,7 +19,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Bucket settings are checked only at start-up | [Fixed](bug-unchecked-buckets.md) | Except for a bucket that is accepted as unsafe |
 | Tools read one copy of a damaged extent | [Fixed](bug-repair-ignores-intact-copies.md) | |
 | `repair` makes a temporary absence permanent | [Fixed](bug-repair-gives-up-absent-object.md) | Unless listings omit the object too |
-| `repair` does not report every lost row | Partly open | [Fixed](bug-repair-restores-outdated-rows.md) for one lost record, and [partly](bug-repair-hides-lost-table-chunk.md) for several |
+| `repair` does not report every lost row | [Fixed](bug-repair-hides-lost-table-chunk.md) | By [repair by proof](repair-by-proof.md) |
 | A lost last checkpoint of format 1 or 2 without appends undoes a seal | [Fixed](bug-lost-checkpoint-without-appends.md) | |
 | A container stays closed after a lossless repair | [Fixed](bug-lossless-repair-needs-seals.md) | Unless every record that shows the checkpoint's end is lost |
 | Retention continues after an acknowledged pause | [Fixed](bug-truncation-after-pause.md) | |
@@ -34,7 +34,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | **Wrong answers** | | |
 | Stale read after two wrong 404s | [Fixed](bug-next-epoch-probed-by-one-key.md) | It now takes three wrong responses, for two keys |
 | Other probes of the next epoch trust one GET | [Fixed](bug-next-epoch-probed-by-one-key.md) | |
-| `repair` restores a deleted segment | Partly open | [Fixed](bug-repair-restores-deleted-segment.md), [unless every row that shows the deletion is lost](bug-lost-table-restores-deleted-segment.md) |
+| `repair` restores a deleted segment | [Fixed](bug-lost-table-restores-deleted-segment.md) | By [repair by proof](repair-by-proof.md) |
 | A half-closed `Subscribe` call ends without data | [Fixed](bug-half-closed-subscribe-ends-early.md) | |
 | A listing omits a container after a failed page | [Fixed](bug-listing-continues-after-failure.md) | |
 | `container collect` succeeds while a log bucket keeps garbage | [Fixed](bug-collect-skips-unreachable-log-bucket.md) | |
@@ -91,7 +91,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Move of a hot container stalls appends for 7 s | No bug | A missed latency target, within the bound of 30 s. Not traced |
 | One append of 51 s on an overloaded machine | Open | Not tried |
 | Many silent addresses delay a client's reconnection | [Fixed](bug-silent-addresses-delay-reconnection.md) | |
-| After a restore, two segments were absent until a second repair | [Partly open](bug-repair-drops-restored-bytes.md) | A simulation showed five causes of that symptom, which are fixed. Its seeds 391 and 980 still fail. The original store was not kept |
+| After a restore, two segments were absent until a second repair | [Fixed](bug-repair-drops-restored-bytes.md) | By [repair by proof](repair-by-proof.md) |
 | `repair` recreates a segment of a discarded history | [Fixed](bug-repair-recreates-discarded-segment.md) | |
 | 40,000 concurrent reads exclude each node in turn | [Open](bug-saturated-node-is-failed-over.md) | Reproduced on real nodes and in a test. One attempt failed |
 | SIGTERM drains of 256 containers time out | No bug | On the same cluster with no idle CPU, one of four drains reached the documented limit of 25 s. Without load, a drain took 5 s |
@@ -120,7 +120,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Writer rows and empty segments stay | No bug | They last until their removal or deletion. Expiry is a missing feature |
 | Suspect interval rows are never removed | [Open](bug-suspect-intervals-stay.md) | Reproduced in a test. [Most takeovers now add one](bug-late-commit-dated-early.md) |
 | Removed bytes stay in a partly truncated, quarantined or locked object | No bug | Documented: collection deletes whole objects |
-| A node overtakes `repair --object` with the next journal key | [Partly open](bug-node-overtakes-repair.md) | Open, without a test, if a contender has already sealed the slot, and for a log chunk |
+| A node overtakes `repair --object` with the next journal key | [Fixed](bug-node-overtakes-repair.md) | By [repair by proof](repair-by-proof.md) |
 | `repair` ignores an unreferenced copy after a restore | [Fixed](bug-repair-ignores-unreferenced-copies.md) | |
 | A backup that overlapped `bucket add` or `replace` could not be restored | [Fixed](bug-bucket-change-during-backup.md) | |
 | The loss of an added chunk bucket had no recovery | [Fixed](bug-lost-chunk-bucket.md) | |
@@ -133,12 +133,12 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A 403 from the only log bucket discards the owner's copy of the log | [Fixed](bug-rejected-log-put-discards-log.md) | So is a failover during that bucket's outage, unless the owner moves before its checkpoint |
 | A restore of one bucket drops a whole epoch | [Fixed](bug-restore-drops-collected-epoch.md) | [Unless](bug-restore-discards-epoch-silently.md) its journal was partly copied, or none of its chunks survives |
 | After a restore, the audit deletes an earlier epoch's only copy | [Fixed](bug-audit-deletes-earlier-epoch-copy.md) | |
-| `repair` restores discarded bytes after the loss of a table chunk | [Partly open](bug-repair-restores-discarded-bytes.md) | Open if the last records of the restored journal are lost too, where no rule can be right |
-| `repair` ignores a discarded compaction's only copy | [Partly open](bug-repair-ignores-discarded-compaction.md) | Open for epochs after the successor of the restored one, after an earlier restore or move, or in an added bucket |
+| `repair` restores discarded bytes after the loss of a table chunk | [Fixed](bug-repair-restores-discarded-bytes.md) | By [repair by proof](repair-by-proof.md) |
+| `repair` ignores a discarded compaction's only copy | [Fixed](bug-repair-ignores-discarded-compaction.md) | By [repair by proof](repair-by-proof.md) |
 | `repair` uses a chunk that followed another restore | [Fixed](bug-repair-uses-chunk-of-another-restore.md) | |
 | The collector misses a restore | [Fixed](bug-collector-misses-restore.md) | |
 | `repair` discards the checkpoints of a lost journal tail | [Fixed](bug-repair-discards-lost-journal-tail.md) | If a marker or `--object` shows the loss. Seals all segments if no log chunk survives |
-| A container stays closed after the repair of a short lost journal tail | [Partly open](bug-repair-leaves-lost-tail-closed.md) | Fixed for epochs of format 5. Without `--object`, the repair can do nothing, or seal the segments after a merge or with several buckets |
+| A container stays closed after the repair of a short lost journal tail | [Fixed](bug-repair-leaves-lost-tail-closed.md) | By [repair by proof](repair-by-proof.md) |
 | `repair` releases a permanent journal slot | [Fixed](bug-repair-frees-first-journal-slot.md) | |
 | RSS can exceed the memory size | Not reproduced | The run for the heap, above, peaked at 1,403 of 2,048 MiB, and one with 176 MB of unread deliveries at 1,560. Neither filled the request budget or ran compactions |
 | Takeover bound excludes retries and waits | [Open](bug-concurrent-takeovers-exceed-bound.md) | Reproduced in a test for many takeovers at once |

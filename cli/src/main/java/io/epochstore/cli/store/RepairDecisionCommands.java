@@ -104,7 +104,7 @@ final class RepairDecisionCommands {
             description = "End the suspension of segments. Their containers are unavailable meanwhile.")
     static final class Resolve extends DecisionCommand implements Runnable {
         @ArgGroup(multiplicity = "1")
-        private ActionOption action;
+        private ActionOption action = new ActionOption();
 
         @Parameters(paramLabel = "NAME", description = "The suspended segments.")
         private List<String> names = new ArrayList<>();

@@ -38,22 +38,6 @@ record BucketOwner(OriginCheck check, OwnerRecords records, int latestNumber, Op
         return new BucketOwner(check, records, latestNumber, Optional.empty());
     }
 
-    /** Returns whether all records are intact, and exactly one run of them describes an unaccepted copy. */
-    boolean recordsOneCopy() {
-        int copyCount = 0;
-        boolean wasUnaccepted = false;
-        try {
-            for (int number = 1; number <= latestNumber; number++) {
-                boolean isUnaccepted = readRecord(check, records, number).lineage() == Lineage.UNACCEPTED_COPY;
-                copyCount += isUnaccepted && !wasUnaccepted ? 1 : 0;
-                wasUnaccepted = isUnaccepted;
-            }
-        } catch (CorruptObjectException _) {
-            return false;
-        }
-        return copyCount == 1;
-    }
-
     boolean belongsTo(UUID storeId) {
         return latest.isPresent() && latest.get().storeId().equals(storeId);
     }

@@ -136,24 +136,6 @@ public final class StoreOwnership {
         verifyFindings(inspectBuckets(buckets, _ -> false), _ -> false).verifyAddedBuckets(buckets);
     }
 
-    /**
-     * Returns whether the owner records of every format bucket show exactly one copy or restore, which has been accepted. Each
-     * acceptance is recorded in all of them, so none then has an object that followed an earlier one. Writes nothing.
-     */
-    public boolean hasOneAcceptedCopy() {
-        return formatBuckets.stream().allMatch(check -> {
-            BucketOwner bucket = BucketOwner.readOwner(check, cluster.clusterId());
-            return bucket.latest()
-                            .filter(owner -> owner.lineage() == Lineage.ACCEPTED_COPY
-                                    && check.findRelation(
-                                                    owner.origin(),
-                                                    List.of(check.bucket().getUri()))
-                                            == Relation.ORIGINAL)
-                            .isPresent()
-                    && bucket.recordsOneCopy();
-        });
-    }
-
     /** Returns whether each format bucket is known to be the one that {@code format} was given. May create probe objects. */
     public boolean isWhereFormatted() {
         return IntStream.range(0, formatBuckets.size()).allMatch(index -> {

@@ -294,31 +294,6 @@ class BucketOwnershipTest {
         });
     }
 
-    /** After the second restore, the first bucket alone shows only one. */
-    @Test
-    void onlyTheFirstAcceptedRestoreProvesOneHistory() {
-        runScenario(2, fixture -> {
-            var ownership = new StoreOwnership(
-                    fixture.cluster,
-                    List.of(fixture.openBucket(ORIGINAL), fixture.openBucket("format1")),
-                    fixture::openBucket,
-                    fixture.environment);
-            fixture.startWriter(ORIGINAL, "format1");
-            fixture.copyBucket(ORIGINAL, "backup");
-            assertThat(ownership.hasOneAcceptedCopy()).isFalse();
-            for (int restoreCount = 1; restoreCount <= 2; restoreCount++) {
-                fixture.scheduler.sleep(Duration.ofSeconds(5));
-                fixture.getObjects(ORIGINAL).clear();
-                fixture.copyBucket("backup", ORIGINAL);
-                assertThat(ownership.hasOneAcceptedCopy()).isFalse();
-
-                fixture.startWriter(ORIGINAL, "format1");
-
-                assertThat(ownership.hasOneAcceptedCopy()).isEqualTo(restoreCount == 1);
-            }
-        });
-    }
-
     @Test
     void storeOfFormat3OpensAlthoughTheUriOfFormatCannotBeResolved() {
         runScenario(1, fixture -> {

@@ -32,8 +32,4 @@ public record TableSettings(
     long getLevelCapacityBytes(int level) {
         return LongMath.saturatedMultiply(level1SizeBytes, LongMath.saturatedPow(levelSizeRatio, level - 1));
     }
-
-    public TableSettings withLevel0MergeThreshold(int threshold) {
-        return new TableSettings(blockSizeBytes, chunkSizeBytes, threshold, level1SizeBytes, levelSizeRatio);
-    }
 }

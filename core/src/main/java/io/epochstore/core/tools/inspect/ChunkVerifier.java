@@ -91,7 +91,8 @@ public final class ChunkVerifier {
         int concurrency =
                 Math.clamp(TARGET_CONCURRENT_READS / activeExtentCount.incrementAndGet(), 1, MAX_READS_PER_EXTENT);
         try {
-            Parallel.forEach(scheduler, "fsck-payload", concurrency, offsets, offset -> verifyPart(chunks, extent, offset));
+            Parallel.forEach(
+                    scheduler, "fsck-payload", concurrency, offsets, offset -> verifyPart(chunks, extent, offset));
         } finally {
             activeExtentCount.decrementAndGet();
         }
@@ -99,7 +100,8 @@ public final class ChunkVerifier {
 
     private void verifyPart(ChunkReader chunks, ChunkExtent extent, long offset) {
         try {
-            chunks.readRange(extent, offset, (int) Math.min(READ_BYTES, extent.getEndOffset() - offset)).release();
+            chunks.readRange(extent, offset, (int) Math.min(READ_BYTES, extent.getEndOffset() - offset))
+                    .release();
         } catch (CorruptObjectException failure) {
             failedOffsets.put(extent, offset);
             throw failure;

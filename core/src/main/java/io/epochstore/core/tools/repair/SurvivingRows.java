@@ -53,7 +53,6 @@ final class SurvivingRows {
             .map(counter -> (long) counter.getCode())
             .collect(toImmutableSet());
 
-    private final RepairContext context;
     private final SurvivingTables tables;
     private final RowCodec codec;
     private final MetadataBatch output;
@@ -74,7 +73,6 @@ final class SurvivingRows {
             SegmentDrafts segments,
             LostAndFound lostAndFound,
             MetadataBatch output) {
-        this.context = context;
         this.tables = tables;
         this.segments = segments;
         this.lostAndFound = lostAndFound;

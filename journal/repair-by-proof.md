@@ -1,0 +1,56 @@
+# Repair by proof
+
+## Problem
+
+The [first repair](repair.md) tried to finish with a container that needed no further decision. Where objects were lost, it inferred what they had
+held: truncations from incomplete rows, restored lengths from intents, published compactions from sizes. Each fix added a rule, and many of its bugs were
+such a rule going wrong. Eight stayed open. Three properties made each error permanent: the repair marked objects for deletion, an uncertain segment was
+sealed for good, and bytes that fitted no rule were dropped.
+
+## Decision
+
+A repair uses only what a surviving record proves, and makes every other outcome reversible. The [manual](../docs/fsck.md#repair) has the rules.
+
+| Before | Now | Why |
+|---|---|---|
+| Uncertain segments were sealed | They are suspended until `repair resolve` | A needless seal is final, so the old rules had to avoid it by guessing. A needless suspension costs one command, so the rules can be conservative |
+| Bytes without a row became segments or were dropped | They go to lost+found | A footer proves offsets, but not that the segment still exists |
+| Unused objects were marked or quarantined one by one | One pin of all earlier epochs, and no marks | No object is classified, so none is misclassified. After `release` the ordinary audit finds the garbage |
+| The next epoch was reserved for a time | A terminal record, and a new history | It does not expire, and its keys cannot collide with those of a lost epoch |
+| Tests listed the expected losses | Conservation of bytes | The oracle parses every stored object itself, and requires each byte to be served, provably discarded, or in lost+found |
+
+`resolve`, `adopt` and `release` are rebuilds with one more input. A log operation would not interrupt the container, but needs an RPC, a new id for a
+live segment, and a running node. They are rare, and the rebuild already has the fencing.
+
+## Redundancy
+
+The design proposed to store every table chunk and epoch record twice. The condition was that a repair otherwise recovers less than before after the
+loss of one object.
+
+| Lost object | Without a second copy | Decision | Cost |
+|---|---|---|---|
+| Table chunk | The same bytes as before, some only after `repair adopt` | One copy | None. A second copy would double the PUTs of every checkpoint and merge |
+| Journal record | Every segment suspended, where the old rules often guessed right | Each delta repeats the edits of its predecessor | No request. The mean record of the fixture bucket grew from 77 to 96 bytes |
+| Epoch record | Its inherited log unknown | Slot 1 repeats it, beside the tables that it already repeated | A few bytes for each takeover |
+| Table chunk with the fork lengths | Ancestors' chunks unproved | The first epoch record of a history repeats them | One id and offset for each segment, once for each repair or restore |
+
+Several consecutive lost records now suspend every segment, where the old repair sometimes reported no uncertainty. That was right in its tests, and wrong in 1 to 2% of simulated cases.
+
+## Time
+
+The check before the rebuild takes most of the time. It reads an absent object again for 4 s and a corrupt one for 1 s, and only the delays count.
+Each of about 14 attempts recovered the container again, or read the whole corrupt chunk. It now recovers after the first and the last attempt, and starts a reread at the part that failed.
+
+## What failed
+
+- **Proving a lost journal tail by time.** A table chunk with later commit times than the stored log seemed to prove a lost tail, but times do not order slots. The tables now
+  state the log position at which their checkpoint ends, and a position beyond the stored log is the proof.
+- **Counting unverified chunks as recovered.** The damaged chunk of an earlier repair stays pinned, so each later repair took it for a copy of the lost range, and rebuilt again.
+  An unreferenced chunk that covers a gap is now read first.
+- **Bisecting a corrupt chunk serially.** Half of a 40 MB chunk took 69 s. A failing range is now split in 32 parts that are read in parallel.
+- **Taking a terminal record's placement for an owner's.** It has no log, and so hid the buckets of the epoch before it.
+- **Listing bytes in a retired bucket in lost+found.** The operator may empty that bucket after the repair, so they are copied.
+
+## Not built
+
+A `--source` option that reads a second copy of the store. Putting its chunks at their keys and repeating the repair has the same effect.
