@@ -1,5 +1,6 @@
 package io.epochstore.core.format.chunk;
 
+import com.github.luben.zstd.util.Native;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.RetentionPolicy;
@@ -34,11 +35,24 @@ public final class SegmentChunkEncoder {
             ByteBufAllocator allocator,
             MemoryPool pool,
             long capacityBytes) {
+        loadNativeLibrary();
         this.minFinalBytes = minFinalBytes;
         storageClass = settings.storageClass();
         codec = new ExtentCodec(settings.compressor(), settings.blockBytes(), allocator);
         checkpointBudget = pool.createBudget(capacityBytes, MemoryPool.Priority.NORMAL);
         compactionBudget = pool.createBudget(capacityBytes, MemoryPool.Priority.NORMAL);
+    }
+
+    /** Fails the start of a node, instead of each of its later checkpoints and reads. */
+    private static void loadNativeLibrary() {
+        try {
+            Native.load();
+        } catch (LinkageError failure) {
+            throw new IllegalStateException(
+                    "cannot load the zstd library; its temporary directory must be writable and allow execution, so set another with -DZstdTempFolder=DIRECTORY in EPOCHSTORE_JAVA_OPTIONS: "
+                            + failure.getMessage(),
+                    failure);
+        }
     }
 
     /** See {@link ExtentCodec#isCompressible}. */

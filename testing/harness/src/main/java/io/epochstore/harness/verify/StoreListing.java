@@ -103,7 +103,7 @@ final class StoreListing {
                         extent.startOffset() + length);
             }
         } catch (CorruptObjectException failure) {
-            violations.add(ViolationKind.MISSING_OBJECT, "%s", failure.getMessage());
+            violations.add(ViolationKind.MISSING_OBJECT, "%s", failure);
         }
     }
 }
