@@ -15,7 +15,7 @@ Each `bug-*.md` file describes one bug. The [known issues](../README.md#known-is
 | Cluster | [Failover and placement](cluster.md), [health by progress](health-by-progress.md), [second heartbeat path](second-heartbeat-path.md), [congestion](congestion.md), [handoff latency](handoff-latency.md), [takeover requests](takeover-requests.md), [60 machines](fleet.md) |
 | CPU and latency | [Commit latency](commit-latency.md), [data path](data-path.md), [event loops](event-loops.md), [S3 transport](s3-transport.md), [node CPU](node-cpu.md), [small appends](small-appends.md), [JVM options](jvm-options.md), [CPU account](cpu-account.md), [commit tick](commit-schedule.md), [frames](frame-transport.md), [carrier threads](carrier-threads.md) |
 | Memory | [Memory pool](memory-pool.md), [heap bounds](heap-bounds.md), [many segments](many-segments-heap.md), [takeovers](takeover-memory.md), [memory that clients control](client-memory.md) |
-| Clients and operators | [Client](client.md), [call results](client-results.md), [unusable owners](client-forwarding.md), [forwarded calls](forwarded-calls.md), [operator tools](operator-tools.md), [security](security.md), [observability](observability.md) |
+| Clients and operators | [Client](client.md), [call results](client-results.md), [unusable owners](client-forwarding.md), [forwarded calls](forwarded-calls.md), [operator tools](operator-tools.md), [security](security.md), [observability](observability.md), [Kafka](kafka.md), [attributes](attributes.md) |
 | Test methods | [Simulator](simulator.md), [emulator](emulator.md), [benchmark harness](benchmark-harness.md), [benchmark validity](benchmark-validity.md), [several machines](fleet-command.md) |
 | Measurements | [Baseline](baseline.md), [comparison with s3stream](peer-comparison.md), [soak](soak.md), [figures of 0.1.0](figures-of-0.1.0.md), [all other runs](measurements.md), [prototypes](prototypes.md), [cost of the fault fixes](cost-of-fault-fixes.md), [cost of the correctness fixes](cost-of-correctness-fixes.md) |
 | What tests found | [Container simulation](container-simulation.md), [cluster simulation](cluster-simulation.md), [fault workloads](fault-workloads.md), [independent check](independent-check.md), [a hung test](hung-test.md) |

@@ -148,7 +148,7 @@ class KafkaFailoverTest {
     }
 
     @Test
-    void retryIsRecognizedAfterAllNodesAreKilled() throws Exception {
+    void retryIsRecognizedAfterLossOfAllNodesAndZooKeeper() throws Exception {
         TopicPartition partition = clients.createTopic("restart", 1, Map.of()).getFirst();
         try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
             assertThat(connection.produceBatch(partition, createBatch(5, 0, 0, "a", "b")))
@@ -157,6 +157,7 @@ class KafkaFailoverTest {
                     .isEqualTo("2");
         }
         cluster.killNodes();
+        cluster.getZooKeeper().restartEmpty();
         cluster.startNodes();
 
         assertThat(produceAtLeader(partition, createBatch(5, 0, 2, "c"))).isEqualTo("2");

@@ -9,18 +9,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.io.Resources;
-import com.google.common.net.HostAndPort;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.localcluster.StoreSpec;
-import java.net.Socket;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -44,6 +44,7 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.AfterAll;
@@ -237,10 +238,10 @@ class KafkaNodeTest {
     @Test
     void malformedAndOversizedRequestsEndOnlyTheirConnections() throws Exception {
         TopicPartition partition = clients.createTopic("malformed", 1, Map.of()).getFirst();
-        HostAndPort address = HostAndPort.fromString(cluster.getNodeAddresses().getFirst());
         var random = new Random(1);
         for (int round = 0; round < 1000; round++) {
-            try (var connection = new RawKafkaConnection(new Socket(address.getHost(), address.getPort()))) {
+            try (var connection =
+                    RawKafkaConnection.connect(cluster.getNodeAddresses().getFirst())) {
                 ApiKeys api = List.of(
                                 ApiKeys.FETCH,
                                 ApiKeys.LIST_OFFSETS,
@@ -279,20 +280,48 @@ class KafkaNodeTest {
         }
     }
 
+    /** Together they would hold four times the budget for calls, which native queries need too. */
+    @Test
+    void longPollsLeaveMemoryForOtherClients() throws Exception {
+        TopicPartition partition = clients.createTopic("polls", 1, Map.of()).getFirst();
+        List<RawKafkaConnection> connections = new ArrayList<>();
+        try {
+            for (int partitionCount = 16_384; partitionCount >= 16; partitionCount /= 2) {
+                var fetch = new FetchRequestData()
+                        .setMaxWaitMs(60_000)
+                        .setMinBytes(1)
+                        .setTopics(List.of(new FetchRequestData.FetchTopic()
+                                .setTopic(partition.topic())
+                                .setPartitions(
+                                        Collections.nCopies(partitionCount, new FetchRequestData.FetchPartition()))));
+                for (int count = 0; count < 20; count++) {
+                    connections.add(RawKafkaConnection.connect(
+                            cluster.getNodeAddresses().getFirst()));
+                    connections.getLast().sendBytes(connections.getLast().encodeRequest(fetch, (short) 4));
+                }
+                // Its reply follows the parsing of most of these requests.
+                segments.createSegment("polls/" + partitionCount).join();
+            }
+
+            assertThat(segments.listSegments("polls/")).hasSize(11);
+            assertThat(readMetrics("epochstore_client_memory_used_bytes.*calls.*"))
+                    .singleElement()
+                    .satisfies(line -> assertThat(Double.parseDouble(line.substring(line.indexOf(' '))))
+                            .isBetween(10e6, 60e6));
+        } finally {
+            for (RawKafkaConnection connection : connections) {
+                connection.close();
+            }
+        }
+    }
+
     /** Every other test has closed its connections, some of them in the middle of a request. */
     @AfterEach
     void waitUntilBudgetsAreReleased() throws Exception {
-        URI metricsUri = URI.create(segments.getAdmin()
-                        .getNodeStatus(cluster.getNodeAddresses().getFirst())
-                        .join()
-                        .getStatusUrl())
-                .resolve("/metrics");
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (true) {
-            List<String> charges = Resources.readLines(metricsUri.toURL(), UTF_8).stream()
-                    .filter(line ->
-                            line.matches("epochstore_client_memory_used_bytes.*(requests|responses|deliveries).*"))
-                    .toList();
+            List<String> charges =
+                    readMetrics("epochstore_client_memory_used_bytes.*(requests|responses|deliveries).*");
             assertThat(charges).hasSize(3);
             if (charges.stream().allMatch(line -> line.endsWith(" 0.0"))) {
                 return;
@@ -306,5 +335,15 @@ class KafkaNodeTest {
 
     private static List<SegmentInfo> listSegments(String topic) {
         return segments.listSegments("kafka/" + topic + "/").toList();
+    }
+
+    private static List<String> readMetrics(String linePattern) throws IOException {
+        String statusUrl = segments.getAdmin()
+                .getNodeStatus(cluster.getNodeAddresses().getFirst())
+                .join()
+                .getStatusUrl();
+        return Resources.readLines(URI.create(statusUrl).resolve("/metrics").toURL(), UTF_8).stream()
+                .filter(line -> line.matches(linePattern))
+                .toList();
     }
 }

@@ -2,6 +2,7 @@ package io.epochstore.cli.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.net.HostAndPort;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -33,6 +34,11 @@ final class RawKafkaConnection implements AutoCloseable {
 
     RawKafkaConnection(Socket socket) {
         this.socket = socket;
+    }
+
+    static RawKafkaConnection connect(String address) throws IOException {
+        HostAndPort parsed = HostAndPort.fromString(address);
+        return new RawKafkaConnection(new Socket(parsed.getHost(), parsed.getPort()));
     }
 
     static RawKafkaConnection connectToLeader(KafkaClients clients, TopicPartition partition) throws IOException {

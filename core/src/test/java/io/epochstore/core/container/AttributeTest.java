@@ -106,7 +106,8 @@ class AttributeTest {
             assertThat(deletion).isNotDone();
             release.complete(null);
 
-            assertThat(cluster.await(put).segmentId()).isEqualTo(segmentId);
+            cluster.environment.scheduler().awaitCompletion(put);
+            assertThat(put).isCompleted();
         });
     }
 

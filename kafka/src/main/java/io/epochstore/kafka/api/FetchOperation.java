@@ -140,15 +140,24 @@ final class FetchOperation {
         Futures.addListener(request.getDisconnection(), waker);
         items.forEach(item -> item.partition.addWaiter(waker));
         try {
-            boolean waits;
-            do {
-                wakeUp = new CompletableFuture<>();
-                items.forEach(this::updateState);
-                waits = !hasErrors && !request.getDisconnection().isDone() && needsMoreRecords();
-            } while (waits && awaitChange(deadline));
+            if (mustWait()) {
+                request.waitIfMemoryPermits(() -> {
+                    boolean changed;
+                    do {
+                        changed = awaitChange(deadline);
+                    } while (changed && mustWait());
+                });
+            }
         } finally {
             items.forEach(item -> item.partition.removeWaiter(waker));
         }
+    }
+
+    /** Updates the states of the partitions first. */
+    private boolean mustWait() {
+        wakeUp = new CompletableFuture<>();
+        items.forEach(this::updateState);
+        return !hasErrors && !request.getDisconnection().isDone() && needsMoreRecords();
     }
 
     private void endWait() {

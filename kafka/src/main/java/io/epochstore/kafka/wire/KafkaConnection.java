@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  * One client connection. It starts requests in order, lets them overlap, and sends their responses in order. It stops reading
  * while its tenant has used its share of a budget. Confined to the connection's event loop.
  *
- * <p>Requests that have arrived completely run even if the client closes the connection, as a producer without acknowledgements
+ * <p>Produce requests that have arrived completely run even if the client closes the connection, as a producer without acknowledgements
  * does. They stay charged until they end.
  */
 public final class KafkaConnection extends ChannelInboundHandlerAdapter {
@@ -52,9 +52,18 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private static final LogRateLimiter LOG_LIMITER = new LogRateLimiter(System::nanoTime);
 
     private static final int MAX_UNANSWERED_REQUESTS = 256;
-    private static final int CONNECTION_STATE_BYTES = 4 << 10;
+
+    /** Clients need at most four: two for the versions, and two for SASL. */
+    private static final int MAX_ANONYMOUS_REQUESTS = 8;
+
+    /** The objects of a request, and the stack of its task. */
+    private static final int REQUEST_SLOT_BYTES = 4 << 10;
+
+    /** With one request. */
+    private static final int CONNECTION_STATE_BYTES = 2 * REQUEST_SLOT_BYTES;
+
     private static final int MAX_SOCKET_READ_BYTES = 256 << 10;
-    private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(10);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
     /** Above the 9 minutes after which the Java client closes an idle connection. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
@@ -86,6 +95,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Session session;
     private CompletableFuture<Void> appendAvailability = CompletableFuture.allOf();
     private int unansweredCount;
+    private int extraSlotCount;
+    private int anonymousRequestCount;
     private long chargedInputBytes;
     private boolean retryScheduled;
     private boolean handshakePending;
@@ -175,11 +186,19 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** A connection can always have one request. Further ones need spare memory. */
     private boolean canStartRequest() {
         return unansweredCount < MAX_UNANSWERED_REQUESTS
                 && !handshakePending
                 && appendAvailability.isDone()
-                && !handshake.hasFailed();
+                && !handshake.hasFailed()
+                && (unansweredCount <= extraSlotCount || tryAddSlot());
+    }
+
+    private boolean tryAddSlot() {
+        boolean added = session != null && session.waitingHeap().tryChargeSpare(REQUEST_SLOT_BYTES);
+        extraSlotCount += added ? 1 : 0;
+        return added;
     }
 
     /** The listener throttles an anonymous connection with the same setting, so an unchanged state must not override that. */
@@ -197,7 +216,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 retryScheduled = false;
                 processInput();
             };
-            var _ = channel.eventLoop().schedule(retry, MEMORY_RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+            var _ = channel.eventLoop().schedule(retry, RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
         }
     }
 
@@ -212,7 +231,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
 
     private ChargedMemory selectMemory(RequestPrefix prefix) {
-        if (session == null && !prefix.api().isHandshake()) {
+        if (session == null && (!prefix.api().isHandshake() || anonymousRequestCount == MAX_ANONYMOUS_REQUESTS)) {
             openSession(handshake.requireCaller());
         }
         return session == null ? inputMemory : session.requests();
@@ -232,11 +251,16 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 new ChargedMemory(allocator, memory.openRequestAccount()),
                 new ChargedMemory(allocator, memory.openResponseAccount()),
                 new ChargedMemory(allocator, memory.openDeliveryAccount()),
+                memory.openStateAccount(),
                 services.appends().window().createSampler(memory.getTenant()),
                 methodName -> connection.recordDenial(caller, methodName));
     }
 
     private void startRequest(FrameAssembler.Frame frame) {
+        if (!channel.isActive() && frame.prefix().api() != SupportedApi.PRODUCE) {
+            frame.memory().releaseBuffer(frame.bytes());
+            return;
+        }
         Exchange exchange = frame.prefix().api().isHandshake()
                 ? answerHandshake(frame)
                 : submitRequest(new Request(frame.prefix(), frame.bytes(), requireNonNull(session)), frame.prefix());
@@ -244,6 +268,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         unwritten.addLast(exchange);
         Futures.addListener(exchange.frame(), () -> connection.executeTask(this::writeResponses));
         if (session == null) {
+            anonymousRequestCount++;
             handshake.findCaller().ifPresent(this::openSession);
         }
     }
@@ -261,18 +286,10 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
 
     private Exchange submitRequest(Request request, RequestPrefix prefix) {
-        try {
-            request.chargeHeap(Request.QUEUED_BYTES);
-        } catch (ProtocolViolationException refusal) {
-            request.releaseFrame();
-            throw refusal;
-        }
-        if (!channel.isActive()) {
-            request.getDisconnection().complete(null);
-        }
         CompletableFuture<ByteBuf> frame = CompletableFuture.completedFuture(request)
                 .thenComposeAsync(this::runHandler, requestExecutor)
-                .thenApply(response -> response.map(request::encodeResponse).orElse(Unpooled.EMPTY_BUFFER));
+                .thenApply(response -> response.map(request::encodeResponse).orElse(Unpooled.EMPTY_BUFFER))
+                .whenComplete((_, _) -> request.releaseHeap());
         if (prefix.api() == SupportedApi.PRODUCE) {
             attributeToTenant(request.getSession(), prefix.sizeBytes(), frame);
         }
@@ -283,9 +300,6 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         try {
             if (request.getAbortion().isDone()) {
                 return CompletableFuture.completedFuture(Optional.empty());
-            }
-            if (request.getApi() != SupportedApi.PRODUCE) {
-                request.chargeHeap(Request.TASK_BYTES);
             }
             return services.handler().handleRequest(request);
         } finally {
@@ -386,10 +400,19 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 exchange.request().close();
             }
             unansweredCount--;
+            if (extraSlotCount > unansweredCount) {
+                extraSlotCount--;
+                requireNonNull(session).waitingHeap().release(REQUEST_SLOT_BYTES);
+            }
             if (handshake.hasFailed() && unansweredCount == 0) {
                 abortConnection("its SASL exchange failed");
             }
-            connection.executeTask(KafkaConnection.this::processInput);
+            if (exchange.request() == null && session != null) {
+                // A chain of tasks that never leaves the event loop would keep it from reading other sockets.
+                scheduleRetry();
+            } else {
+                connection.executeTask(KafkaConnection.this::processInput);
+            }
         }
     }
 }

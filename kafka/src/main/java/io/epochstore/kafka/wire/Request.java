@@ -1,5 +1,6 @@
 package io.epochstore.kafka.wire;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.server.security.Permission;
 import io.netty.buffer.ByteBuf;
 import java.util.Queue;
@@ -16,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class Request {
     /** The stack of a task that blocks. */
     public static final int TASK_BYTES = 8 << 10;
-
-    /** The objects of a request that has not started. */
-    static final int QUEUED_BYTES = 1 << 10;
 
     /** Charges are rounded up by this much, so that most fields do not touch the shared budget. */
     private static final int HEAP_STEP_BYTES = 2 << 10;
@@ -87,7 +85,7 @@ public final class Request {
         return disconnection;
     }
 
-    /** Charges heap until the response is sent, or throws to close the connection. */
+    /** Charges heap until the handler has completed, or throws to close the connection. */
     public synchronized void chargeHeap(long bytes) {
         usedHeapBytes += bytes;
         if (usedHeapBytes > chargedHeapBytes) {
@@ -97,6 +95,33 @@ public final class Request {
             }
             chargedHeapBytes += stepBytes;
         }
+    }
+
+    /**
+     * Runs {@code wait}, whose duration the client has chosen, unless the budget for calls is too full. The request's heap is
+     * meanwhile charged as spare memory, so that waiting requests cannot exclude the work of others.
+     */
+    public void waitIfMemoryPermits(Runnable wait) {
+        long bytes = releaseHeap();
+        boolean isPermitted = session.waitingHeap().tryChargeSpare(bytes);
+        try {
+            if (isPermitted) {
+                wait.run();
+            }
+        } finally {
+            session.waitingHeap().release(isPermitted ? bytes : 0);
+        }
+        chargeHeap(bytes);
+    }
+
+    /** Releases the charges of {@link #chargeHeap}, and returns their sum. */
+    @CanIgnoreReturnValue
+    synchronized long releaseHeap() {
+        long bytes = usedHeapBytes;
+        session.memory().releaseWork(chargedHeapBytes);
+        usedHeapBytes = 0;
+        chargedHeapBytes = 0;
+        return bytes;
     }
 
     /** Runs {@code action} when the response has been sent or dropped. */
@@ -123,8 +148,7 @@ public final class Request {
     }
 
     /** Call it once, after the handler's result is complete. */
-    synchronized void close() {
+    void close() {
         releaseActions.forEach(Runnable::run);
-        session.memory().releaseWork(chargedHeapBytes);
     }
 }

@@ -46,6 +46,8 @@ record RequestPrefix(int sizeBytes, SupportedApi api, short version, int correla
         try {
             var _ = new RequestHeaderData(reader, api.getKey().requestHeaderVersion(version));
             return parser.apply(reader, version);
+        } catch (ProtocolViolationException violation) {
+            throw violation;
         } catch (RuntimeException failure) {
             throw new ProtocolViolationException("cannot parse a request of %s: %s"
                     .formatted(api.getName(), requireNonNullElse(failure.getMessage(), "it is truncated")));

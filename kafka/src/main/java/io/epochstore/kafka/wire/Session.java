@@ -3,6 +3,7 @@ package io.epochstore.kafka.wire;
 import io.epochstore.kafka.batch.ChargedMemory;
 import io.epochstore.server.memory.AppendWindow;
 import io.epochstore.server.memory.CallMemory;
+import io.epochstore.server.memory.EvictingBudget;
 import io.epochstore.server.security.Caller;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
  * @param requests for request frames and their decompression
  * @param responses for encoded responses other than records
  * @param deliveries for stored records
+ * @param waitingHeap for the heap of requests whose duration the client decides. Its charges leave room for other clients
  * @param denialRecorder counts and logs a refusal of the named request
  */
 public record Session(
@@ -21,6 +23,7 @@ public record Session(
         ChargedMemory requests,
         ChargedMemory responses,
         ChargedMemory deliveries,
+        EvictingBudget.Account waitingHeap,
         AppendWindow.Sampler appendSampler,
         Consumer<String> denialRecorder) {
     public String getTenant() {
@@ -28,6 +31,7 @@ public record Session(
     }
 
     void close() {
+        waitingHeap.close();
         Stream.of(requests, responses, deliveries)
                 .forEach(charged -> charged.account().close());
     }

@@ -1,6 +1,7 @@
 package io.epochstore.kafka.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -27,6 +28,7 @@ import io.epochstore.simulator.SeedRunner;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
 import io.epochstore.simulator.TrackingAllocator;
 import io.grpc.Deadline;
 import io.netty.buffer.ByteBuf;
@@ -39,9 +41,11 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -60,6 +64,45 @@ class PartitionSimulationTest {
             var simulation = new Simulation(seed, 5_000_000);
             simulation.run(environment -> new Run(simulation, environment).runScenario());
         }));
+    }
+
+    @Test
+    void retryWaitsForTheCommitOfItsOriginal() {
+        runOnOneOwner(run -> {
+            run.scheduler.await(run.sendToOwner(0));
+            var release = new CompletableFuture<Void>();
+            run.store.setFaultInjector(request -> request.operation() == StoreRequest.Operation.CREATE
+                    ? new StoreFault.Hold(release)
+                    : new StoreFault.None());
+            var _ = run.sendToOwner(1);
+            CompletableFuture<AppendReceipt> retry = run.sendToOwner(1);
+
+            assertThat(run.scheduler.awaitCompletion(retry, Duration.ofSeconds(2)))
+                    .isFalse();
+            release.complete(null);
+            assertThat(run.scheduler.await(retry).baseOffset()).isEqualTo(2);
+        });
+    }
+
+    /** Otherwise the retry of a failed first batch would be refused, and its records lost. */
+    @Test
+    void secondBatchCannotOvertakeTheFirst() {
+        runOnOneOwner(run -> {
+            assertThatThrownBy(() -> run.scheduler.await(run.sendToOwner(1)))
+                    .isInstanceOf(OutOfOrderSequenceException.class);
+            assertThat(run.scheduler.await(run.sendToOwner(0)).baseOffset()).isZero();
+        });
+    }
+
+    private static void runOnOneOwner(Consumer<Run> scenario) {
+        var simulation = new Simulation(1);
+        simulation.run(environment -> {
+            var run = new Run(simulation, environment);
+            run.createSegment();
+            run.partitions.add(
+                    new Partition(run.containers.getLast(), Run.SEGMENT_NAME, environment, run.idleProducers));
+            scenario.accept(run);
+        });
     }
 
     private static final class Run {
@@ -95,9 +138,17 @@ class PartitionSimulationTest {
             memory = new ChargedMemory(allocator, budget.openAccount("tenant", MemoryBudget.Urgency.CONTROL, () -> {}));
         }
 
-        void runScenario() {
+        void createSegment() {
             takeOver();
             scheduler.await(containers.getLast().createSegment(SEGMENT_NAME, RetentionPolicy.KEEP_ALL, 0));
+        }
+
+        CompletableFuture<AppendReceipt> sendToOwner(int batchIndex) {
+            return sendBatch(partitions.getLast(), 0, batchIndex);
+        }
+
+        void runScenario() {
+            createSegment();
             store.setFaultInjector(_ -> choices.drawOneIn(20)
                     ? new StoreFault.Delay(choices.drawDuration(10, 1500))
                     : new StoreFault.None());

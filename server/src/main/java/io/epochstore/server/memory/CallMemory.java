@@ -79,6 +79,11 @@ public final class CallMemory {
         connection.getBudgets().calls().releaseUnevictable(tenant, bytes);
     }
 
+    /** Returns an account for heap that the client holds for as long as it chooses, beside {@link #tryChargeState}. */
+    public Account openStateAccount() {
+        return openAccount(connection.getBudgets().calls(), Urgency.CONTROL);
+    }
+
     public Account openRequestAccount() {
         return openAccount(connection.getBudgets().requests(), Urgency.CONTROL);
     }

@@ -1,0 +1,50 @@
+# Kafka on segments
+
+**Problem.** A trial by a data platform team stopped at the first step: no existing producer or consumer could connect. A segment also has
+no record boundaries, record offsets or client timestamps, so the protocol could not be a thin translation.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Port | A second listener, or the node's port | The node's port. A Kafka request starts with the byte 0 or 1, and Kafka's TLS has no ALPN, so neither is ambiguous. A second port needed its own advertised address in the member record, settings, manifests and connection limit, and was a second place to forget authentication |
+| Where offsets are assigned | In `core`'s state machine, or in the leader above it | Above. The leader speculates, and a segment writer's generation and sequences make a batch depend on all earlier ones |
+| What guards the speculation | The expected byte offset alone, as first designed, or also a writer generation | Both. With offsets alone, A's batch at 100 fails, B appends the same length at 100, and A's pipelined batch at 150 then succeeds with A's wrong state |
+| Partition names | `kafka/TOPIC/N`, or with a random serial | With the serial. Without it, a slow deletion races with a new creation, and a node with an old cache acknowledges into the wrong topic. The price is one catalog lookup for each topic and node |
+| Order of a creation | A state `CREATING` that others complete, or segments first | Segments first. A paused helper could create an old topic's segment again after its deletion. A crash now leaks only empty segments |
+| Access to the catalog | An embedded Java client, a new peer service, or the existing gRPC service with a delegation | The last. The Java client uses advertised addresses, which nodes may not reach. A peer service would repeat six methods |
+| Producer ids | A counter in the catalog, or 63 random bits | Random: no commit, and no reuse after a restore |
+| Producer state | Expire with its batch or after a day, or keep | Keep. A retry after a short retention would be stored twice, and librdkafka treats the refusal of a forgotten producer as fatal. It costs at most 128 bytes for each producer and partition |
+| An unknown producer with a sequence above 0 | Accept, as Kafka does after it has forgotten a producer, or refuse | Refuse. If its first batch has failed, accepting the second loses the first |
+| Index | An entry for each batch, or for each 128 KiB | Sparse. At 500 MB/s of 16 KiB batches, a dense index is 120,000 rows a second. Consumers continue from cached positions, so only a seek uses it |
+| Fetch | Linearizable reads, or unconfirmed reads below a known tail | Unconfirmed: durable bytes never change, and a proof of ownership waits up to 300 ms. Only answers that can misdirect a consumer are linearizable |
+| Decompression | Kafka's streams, or our own limits | Our own. A producer chooses a zstd window of up to 128 MiB, and the stated size of a snappy block |
+| Error for transactions | `UNSUPPORTED_VERSION`, or `TRANSACTIONAL_ID_AUTHORIZATION_FAILED` | The second, which clients treat as fatal. Only the Java client was tried |
+
+## What failed
+
+- **Lookups were serial**, as on a Kafka connection. librdkafka sends one `ListOffsets` for each partition, and each needs a proof of ownership. On 4,096 partitions, `kcat` had sent about 420
+  of them when the run was stopped. With overlapping lookups it starts and ends in 4.3 s.
+- **A refusal was confirmed by container ownership.** Seed 59 of the first run of the simulation showed that this is not enough: after a cache eviction, a second instance of the partition
+  fences the first in the same container, and the first then refuses a correct sequence. A refusal now needs the durable state of that producer.
+- **Long polls were charged as unevictable work.** 500 connections held 63.9 MB of the 64 MB that native queries share. They are now charged as spare memory, and end at once without it.
+- **`ApiVersions` was answered in a chain of event loop tasks.** 300 connections that pipelined it kept a new client waiting for over 10 s. An anonymous connection now has 8 requests, and later ones yield.
+- A fetch of a closed connection kept its memory until its wait ended, up to 60 s.
+- Two of four mutants of the producer logic survived 60 seeds: a retry that is acknowledged before its original, and an unknown producer that may start anywhere. Each now has a scenario of its own.
+
+## Measurements
+
+One run each, with Kafka 4.4.0's `ProducerPerformance`, 1,000-byte records and 16 partitions on the `s3-standard` emulator. The node, the emulator and the client shared 4 cores of
+a machine with a load average of about 60, without the AOT cache, so these are lower bounds. No work on speed has been done.
+
+| Client | Result |
+|---|---|
+| Default settings | 5.2 MB/s: five requests of 16 batches of 16 KiB for each commit |
+| `batch.size=1000000`, `linger.ms=50`, `max.request.size=16000000`, `buffer.memory=200000000` | 131 MB/s over 1.5 GB; 170 MB/s in its last full 5 s |
+| Default settings, 1,000 records a second | p50 231 ms, p99 442 ms |
+| `kcat -C`, default settings | 1.62 GB in 15.9 s |
+
+The 14 cases of `KafkaCompatibilityTest` also passed on Apache Kafka 4.4.0. A Flink 2.2 job with its Kafka source, without a group id, received 100,000 records of an idempotent `kcat` once and in order through a
+kill and a 30 s pause, with default timeouts. That was one manual run.
+
+Next for speed: each fetch opens a new read, so there is no read-ahead across fetches, and the bytes are copied once. Segments with attributes decode every operation when they are replayed.
