@@ -8,4 +8,4 @@
   report would let any client exclude a healthy node. A fix needs a second source, such as a transfer that a peer times.
 - **Fix.** The node's [transfers to its peers and back](active-probes.md) are slow, so it is excluded.
 - **Test.** `FailoverScenarioTest.ownerWithSlowInboundLinkDelaysNoAppendBeyondTheBound`. It now slows the packets of the peers too, as a slow link of the node does.
-  A slow path of one client alone still moves nothing.
+  [A slow path of one client alone](bug-slow-client-path.md) is still open.

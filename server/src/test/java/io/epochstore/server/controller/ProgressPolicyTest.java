@@ -3,6 +3,7 @@ package io.epochstore.server.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Exclusion;
@@ -230,6 +231,29 @@ class ProgressPolicyTest extends ControllerFixture {
         assertThat(countContainers(2)).isZero();
         assertThat(getExclusions()).containsExactly(Exclusion.STALLED);
         assertNothingMoves();
+    }
+
+    @Test
+    void memberWhoseAppendsStopLosesItsContainersWithoutReport() {
+        receivesAppends = (member, _) -> member != 2;
+        runForSeconds(5);
+
+        KnownBug.expectFailure(
+                "bug-unreachable-node-keeps-containers",
+                () -> assertThat(countContainers(2)).isZero());
+    }
+
+    @Test
+    void moveThatStopsAppendsIsUndone() {
+        int movedId = moveContainerFromOneToTwo();
+        receivesAppends = (member, containerId) -> member != 2 || containerId != movedId;
+        runForSeconds(2);
+        assertThat(assignment.getContainers(movedId).getOwner()).isEqualTo(2);
+        runForSeconds(3);
+
+        KnownBug.expectFailure(
+                "bug-unreachable-node-keeps-containers",
+                () -> assertThat(assignment.getContainers(movedId).getOwner()).isOne());
     }
 
     @Test

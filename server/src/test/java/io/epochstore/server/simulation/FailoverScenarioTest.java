@@ -291,29 +291,40 @@ class FailoverScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 2})
     void ownerWithSlowInboundLinkDelaysNoAppendBeyondTheBound(long seed) {
+        assertThat(measureLatencyOnSlowLink(seed, /* slowsPeers= */ true)).isLessThan(MAX_CALL_LATENCY);
+    }
+
+    @Test
+    void slowPathOfOneClientDelaysNoAppendBeyondTheBound() {
+        Duration latency = measureLatencyOnSlowLink(0, /* slowsPeers= */ false);
+
+        KnownBug.expectFailure("bug-slow-client-path", () -> assertThat(latency).isLessThan(MAX_CALL_LATENCY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appendsToAnUnreachableOwnerAreForwardedWithinSixSeconds(boolean movesToUnreachableNode) {
         ClusterSimulation.runScript(
-                seed,
+                0,
                 3,
                 run -> run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
-                    SegmentWriter writer =
-                            scheduler.await(client.openWriter(run.getWorkload().getFirstSegmentId()));
+                    long segmentId = run.getWorkload().getFirstSegmentId();
+                    SegmentWriter writer = scheduler.await(client.openWriter(segmentId));
                     scheduler.await(writer.append(new byte[100]));
-                    List<String> sources = new ArrayList<>(run.getCluster().getNodeHosts());
-                    sources.add("operator");
+                    String owner = run.getFirstSegmentOwner();
+                    String victim = movesToUnreachableNode ? findOtherNode(run.getCluster(), owner) : owner;
                     Cancellable fault = run.getCluster()
                             .getNetwork()
-                            .addFault(new LinkFault(LinkFault.Kind.SLOW, sources, List.of(run.getFirstSegmentOwner())));
-                    List<CompletableFuture<Duration>> latencies = new ArrayList<>();
-                    for (int count = 0; count < 600; count++) {
-                        CompletableFuture<?> append = writer.append(new byte[100]);
-                        latencies.add(run.measureLatency(append));
-                        scheduler.sleep(Duration.ofMillis(100));
+                            .addFault(new LinkFault(LinkFault.Kind.DROP, List.of("operator"), List.of(victim)));
+                    if (movesToUnreachableNode) {
+                        scheduler.await(
+                                client.getAdmin().moveContainer(Routing.getContainerOfSegment(segmentId), victim));
                     }
-                    fault.cancel();
-                    Duration maxLatency = Collections.max(
-                            latencies.stream().map(scheduler::await).toList());
 
-                    assertThat(maxLatency).isLessThan(MAX_CALL_LATENCY);
+                    assertThat(scheduler.await(run.measureLatency(writer.append(new byte[100]))))
+                            .isLessThan(Duration.ofSeconds(6));
+                    assertThat(run.getFirstSegmentOwner()).isEqualTo(victim);
+                    fault.cancel();
                 })));
     }
 
@@ -370,6 +381,34 @@ class FailoverScenarioTest {
                     .isFalse();
             assertThat(assignments.getAssignment().getController()).isEqualTo(newMember);
         });
+    }
+
+    /** Returns the latency of the slowest append, while the packets of a client, and optionally of the peers, to its owner are slow. */
+    private static Duration measureLatencyOnSlowLink(long seed, boolean slowsPeers) {
+        List<CompletableFuture<Duration>> latencies = new ArrayList<>();
+        ClusterSimulation.runScript(
+                seed,
+                3,
+                run -> run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
+                    SegmentWriter writer =
+                            scheduler.await(client.openWriter(run.getWorkload().getFirstSegmentId()));
+                    scheduler.await(writer.append(new byte[100]));
+                    List<String> sources = new ArrayList<>(List.of("operator"));
+                    if (slowsPeers) {
+                        sources.addAll(run.getCluster().getNodeHosts());
+                    }
+                    Cancellable fault = run.getCluster()
+                            .getNetwork()
+                            .addFault(new LinkFault(LinkFault.Kind.SLOW, sources, List.of(run.getFirstSegmentOwner())));
+                    for (int count = 0; count < 600; count++) {
+                        latencies.add(run.measureLatency(writer.append(new byte[100])));
+                        scheduler.sleep(Duration.ofMillis(100));
+                    }
+                    fault.cancel();
+                    latencies.forEach(scheduler::awaitCompletion);
+                })));
+        return Collections.max(
+                latencies.stream().map(CompletableFuture::resultNow).toList());
     }
 
     /** All nodes crash. Then a node starts whenever the previous one is paused, so that one is running at all times. */
