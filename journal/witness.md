@@ -33,6 +33,9 @@ breaking it. One znode halves the operations that ZooKeeper logs. Registration, 
 **Journal records wait as well.** The log offset alone prevents every reuse of an offset. But a fenced owner whose journal seals and fence are lost could still mark and delete its
 successor's chunks. The same call covers that.
 
+**Reads check it too.** I first listed the stale read after the loss of the next epoch's record among the limits, although its proof did not hold: a probe can ask the witness beside its GETs, at no cost in
+latency on S3. It sends a version check in the node's next batch, not a write, since the probes of a fenced owner would otherwise starve its revocation. A ZooKeeper read would need a `sync` for each container.
+
 **A takeover waits for ZooKeeper; a commit does not.** A takeover that skipped the witness after a timeout would skip it in a mass failover, when ZooKeeper is slowest and a
 lost tail most likely. Its assignment came from ZooKeeper a moment earlier, so the wait is rare. A process that owned the previous epoch knows the position itself, and reopens without it.
 That replaced `ContainerSupervisor.lastOwnPosition`.
@@ -98,7 +101,7 @@ without a purge. The server used 0.55 cores on average.
 ## Wrong guesses
 
 - The first model had integer versions and a rollback to any snapshot. It had not finished after 10 million states. A bit for each claimant that has read the current version, and a second claimant
-  only in runs with a working witness, gave 325,806.
+  only in runs with a working witness, gave 325,806, before reads were added.
 - I expected the container simulation to pass at once, since the witness only adds checks. Seed 47 failed: a `DAMAGED` container whose next takeover waited for the witness kept reporting
   damage that had ended. It now leaves that state as it does while it waits for memory.
 - The first version repeated a revocation until it was confirmed, and rewrote every record after each reconnection. On an ensemble whose writes break the connection, those writes kept it down, and
@@ -109,7 +112,7 @@ without a purge. The server used 0.55 cores on average.
 ## Fault matrix
 
 *Seals* means that every log seal of the end slot is lost or overwritten. *W* means that the witness fails too: it is unreachable from the node concerned, or has lost the write.
-Rows with a flag are checked by `model/witness.pml`; the others by the named test. No row got worse.
+Rows with a flag are checked by `model/witness.pml`; the others by the named test. Only the last two rows got worse, and both only in availability.
 
 | Faults | Before | Now | Check |
 |---|---|---|---|
@@ -125,6 +128,7 @@ Rows with a flag are checked by `model/witness.pml`; the others by the named tes
 | Crash; rollback of all buckets by under 5 s, or under 20 s at 1,024 containers | **Silent** | Reported; silent with W | `WitnessedTakeoverTest` |
 | Crash; one of three buckets emptied, and the journal record behind two copies lost | **Silent** | The takeover waits for the last copy; silent with W | `WitnessedTakeoverTest` |
 | Epoch record and journal slot 1; paused contender | **Two owners** | One owner; two with W | `MUTANT_WITNESS_ACCEPTS_SECOND_CLAIM` |
+| Record and journal slot 1 of the next epoch; a paused owner is read | **Stale answer** | Safe; stale with W | `MUTANT_READ_WITHOUT_WITNESS` |
 | Crash; a stored and recorded but unacknowledged slot lost | Serves | **Reported**, needlessly | Unavoidable, see below |
 | ZooKeeper fails between an assignment and its takeover | Opens | **Waits** for ZooKeeper | `NodeWitnessTest` |
 
@@ -137,8 +141,6 @@ Each proof gives two histories that no surviving party can tell apart.
    Store, ZooKeeper and nodes are identical. The successor must serve in A, so it serves in B. Refusing to commit without ZooKeeper would remove the first variant, and make each outage of ZooKeeper an outage of all appends.
 3. **Lost seals and fences, or a lost claim, with W.** Every response that the paused node gets equals that of a history without a takeover and with the same fault of ZooKeeper, in which it must acknowledge.
 4. **A needless report.** A slot that was recorded, and whose reply was never sent, equals one whose reply was sent. Both must be reported.
-5. **A stale read after the loss of the next epoch's record and first journal slot.** A read is confirmed by GETs of those keys, and a commit may not come. A read of the witness for each probe would narrow this
-   to W, but adds a ZooKeeper `sync` to every read of an idle container. That was not built. It loses no data, and ends when the node commits or sees the assignment.
-6. **A clone at the original's URIs.** While the original is stopped or silent, every response to the clone equals one to the restarted original, which must serve.
+5. **A clone at the original's URIs.** While the original is stopped or silent, every response to the clone equals one to the restarted original, which must serve.
 
 Receipts narrow 2 and 3 to clients that have exited. A client that returns without any state is a new client.

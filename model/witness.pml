@@ -2,7 +2,8 @@
  * The witness may be unreachable, or return to an earlier state. A repair ends the epoch without the witness.
  * The assertions:
  *   - While the store keeps its objects, no fault of the witness loses an acknowledged slot.
- *   - While the witness works, no loss of objects does: the contender reports the damage instead, and one claimant serves.
+ *   - While the witness works, no loss of objects does: the contender reports the damage instead, one claimant serves,
+ *     and a superseded one answers no read.
  *   - The contender reports damage only after the loss of a log chunk or an epoch record, or of a seal together with the fence.
  * Each MUTANT_* or UNSAFE_* flag removes one rule of docs/witness.md and must violate an assertion.
  * Code: claimant is EpochTransition, CommitProtocol and Witness; contender is Takeover and ContainerWitness. */
@@ -14,7 +15,7 @@
 
 /* A slot or an epoch record holds the attempt id of its writer, 1 or 2. */
 byte epoch_record, log[LOG_WRITES + 1];
-bit fence;
+bit fence, next_record;
 
 byte witness_attempt, witness_offset;
 bit witness_revoked;
@@ -70,7 +71,7 @@ inline confirm_position(offset) {
 
 proctype claimant(byte attempt) {
   byte slot;
-  bit rejected;
+  bit rejected, superseded;
   atomic { if :: epoch_record == FREE -> epoch_record = attempt :: else -> goto stopped fi }
   confirm_position(0);
   if :: rejected -> goto stopped :: else fi;
@@ -90,10 +91,17 @@ proctype claimant(byte attempt) {
      if :: rejected -> goto stopped :: else fi;
 #endif
      d_step { acked = (slot > acked -> slot : acked); check_acknowledgements() }
-  :: break
+  /* A read probes the next epoch's record, and the witness. */
+  :: d_step { superseded = successor_end != NO_END; rejected = next_record }
+     if :: rejected -> goto stopped :: else fi;
+#ifndef MUTANT_READ_WITHOUT_WITNESS
+     confirm_position(slot);
+#endif
+     assert(rejected || !superseded || is_excused);
+     break
   od;
 stopped:
-  atomic { attempt = 0; slot = 0; rejected = 0 }
+  atomic { attempt = 0; slot = 0; rejected = 0; superseded = 0 }
 }
 
 proctype contender() {
@@ -134,7 +142,7 @@ end:
   od;
   atomic {
     damaged = log_end < required_offset || (required_attempt != FREE && required_attempt != attempt);
-    if :: !damaged -> successor_end = log_end; check_acknowledgements() :: else fi
+    if :: !damaged -> successor_end = log_end; next_record = 1; check_acknowledgements() :: else fi
   }
   /* The takeover after a repair compares the witness with the end that the repair has recorded. */
   d_step {
@@ -156,6 +164,7 @@ end:
   do
   :: d_step { epoch_record != FREE -> epoch_record = FREE; content_lost = 1 }
   :: d_step { fence -> fence = 0; fence_lost = 1 }
+  :: d_step { next_record -> next_record = 0; content_lost = 1 }
   :: lose_slot(0)
   :: lose_slot(1)
   :: lose_slot(2)

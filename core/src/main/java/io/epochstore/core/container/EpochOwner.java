@@ -104,11 +104,11 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 recovered.liveLog(),
                 CommitTimeBound.readLatestTimeMillis(
                         context.store().buckets(), context.environment().clock()));
-        confirmer = new OwnershipConfirmer(context);
-        readers = new SegmentReaders(context, state, node.reads(), load.readBytes());
-        nameVersions = new NameVersions(recovered.logStart(), recovered.getLogHeaders(), claim.minimumNameVersions());
         versions = new VersionSet(context, scope.getTableStore(), state, recovered.journal(), this::onNewVersion);
         var protocol = new CommitProtocol(context, attemptId, scope.getWitness(), versions::commitLog);
+        confirmer = new OwnershipConfirmer(context, protocol::witnessClaim);
+        readers = new SegmentReaders(context, state, node.reads(), load.readBytes());
+        nameVersions = new NameVersions(recovered.logStart(), recovered.getLogHeaders(), claim.minimumNameVersions());
         log = new GroupCommit(
                 context,
                 config.commit(),

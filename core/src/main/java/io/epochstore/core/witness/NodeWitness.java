@@ -84,7 +84,7 @@ public final class NodeWitness implements Witness, AutoCloseable {
          */
         private boolean tryWriteRevocation(Register revoked) {
             try {
-                return store.compareAndSet(List.of(revoked));
+                return store.compareAndSet(List.of(revoked), List.of());
             } catch (WitnessUnavailableException failure) {
                 if (writer.hasPausedRecently()) {
                     throw failure;

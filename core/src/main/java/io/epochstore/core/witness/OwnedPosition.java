@@ -15,12 +15,13 @@ import org.jspecify.annotations.Nullable;
  * adds the completions of their futures to a list, which the caller runs without its lock.
  */
 final class OwnedPosition {
-    private record Waiter(WitnessRecord required, CompletableFuture<Void> result) {}
+    private record Waiter(long serial, WitnessRecord required, CompletableFuture<Void> result) {}
 
     private final int containerId;
     private final Queue<Waiter> waiters = new ArrayDeque<>();
     private WitnessRecord requested = WitnessRecord.EMPTY;
     private WitnessRecord acknowledged = WitnessRecord.EMPTY;
+    private long requestSerial;
     private boolean rejected;
     private @Nullable Register cachedRegister;
 
@@ -30,6 +31,11 @@ final class OwnedPosition {
 
     int getContainerId() {
         return containerId;
+    }
+
+    /** Returns the number of the latest request, which any write that starts afterwards answers. */
+    long getRequestSerial() {
+        return requestSerial;
     }
 
     WitnessRecord getRequested() {
@@ -72,15 +78,13 @@ final class OwnedPosition {
             cachedRegister = null;
         }
         requested = requested.withPosition(restoreCount, position);
-        waiters.add(new Waiter(requested, result));
+        waiters.add(new Waiter(++requestSerial, requested, result));
     }
 
-    /** Releases the commits up to {@code written}, which {@link #getRequested} has returned, and returns their number. */
-    int releaseWaiters(WitnessRecord written, List<Runnable> completions) {
+    /** Releases the requests up to {@code serial}, and returns their number. */
+    int releaseWaiters(long serial, List<Runnable> completions) {
         int releasedCount = 0;
-        while (!waiters.isEmpty()
-                && isCurrentClaim(written)
-                && includes(written, waiters.element().required())) {
+        while (!waiters.isEmpty() && waiters.element().serial() <= serial) {
             Waiter waiter = waiters.remove();
             acknowledged = waiter.required();
             completions.add(() -> waiter.result().complete(null));
@@ -102,11 +106,6 @@ final class OwnedPosition {
     private boolean isCurrentClaim(WitnessRecord claim) {
         return claim.restoreCount() == requested.restoreCount()
                 && claim.position().hasSameClaim(requested.position());
-    }
-
-    private static boolean includes(WitnessRecord written, WitnessRecord required) {
-        return written.position().logOffset() >= required.position().logOffset()
-                && written.position().journalOffset() >= required.position().journalOffset();
     }
 
     private FencedException newFencedException(TakeoverHint position) {

@@ -42,10 +42,12 @@ final class PositionWriter {
     private record Write(
             OwnedPosition owned,
             WitnessRecord requested,
+            long serial,
             boolean awaited,
             @Nullable Register cached) {}
 
-    private record Update(Write write, Register next) {}
+    /** Unless it {@code changes} the register, it only checks the version, and so cannot make a revocation fail. */
+    private record Update(Write write, Register next, boolean changes) {}
 
     private final WitnessStore store;
     private final Environment environment;
@@ -150,7 +152,7 @@ final class PositionWriter {
             LOG.warn("The witness in ZooKeeper does not answer. Commits are acknowledged now, and recorded later");
         }
         for (OwnedPosition owned : candidates) {
-            fallbackCount += owned.releaseWaiters(owned.getRequested(), completions);
+            fallbackCount += owned.releaseWaiters(owned.getRequestSerial(), completions);
         }
     }
 
@@ -175,7 +177,12 @@ final class PositionWriter {
         unwritten.removeIf(owned -> closed || !owned.needsWrites());
         List<Write> batch = new ArrayList<>();
         for (OwnedPosition owned : Iterables.limit(unwritten, MAX_BATCH_SIZE)) {
-            batch.add(new Write(owned, owned.getRequested(), owned.hasWaiters(), owned.getCachedRegister()));
+            batch.add(new Write(
+                    owned,
+                    owned.getRequested(),
+                    owned.getRequestSerial(),
+                    owned.hasWaiters(),
+                    owned.getCachedRegister()));
             // Only a successful write shows the register's next version.
             owned.setCachedRegister(null);
         }
@@ -200,7 +207,9 @@ final class PositionWriter {
             if (!updates.isEmpty()) {
                 onResponse(
                         updates,
-                        store.compareAndSet(updates.stream().map(Update::next).toList()));
+                        store.compareAndSet(
+                                selectRegisters(updates, /* changed= */ true),
+                                selectRegisters(updates, /* changed= */ false)));
             }
             return true;
         } catch (CancellationException stopping) {
@@ -228,10 +237,18 @@ final class PositionWriter {
             return Optional.empty();
         }
         WitnessRecord next = register.content().withPosition(restoreCount, position);
-        // A read may be outdated, so it releases no commit.
-        return write.awaited() || !next.equals(register.content())
-                ? Optional.of(new Update(write, register.withContent(next)))
+        boolean changes = !next.equals(register.content());
+        // A read may be outdated, so it releases no request.
+        return write.awaited() || changes
+                ? Optional.of(new Update(write, register.withContent(next), changes))
                 : Optional.empty();
+    }
+
+    private static List<Register> selectRegisters(List<Update> updates, boolean changed) {
+        return updates.stream()
+                .filter(update -> update.changes() == changed)
+                .map(Update::next)
+                .toList();
     }
 
     private void onResponse(List<Update> updates, boolean written) {
@@ -240,8 +257,8 @@ final class PositionWriter {
             for (Update update : updates) {
                 OwnedPosition owned = update.write().owned();
                 if (written) {
-                    owned.setCachedRegister(update.next().withNextVersion());
-                    var _ = owned.releaseWaiters(update.write().requested(), completions);
+                    owned.setCachedRegister(update.changes() ? update.next().withNextVersion() : update.next());
+                    var _ = owned.releaseWaiters(update.write().serial(), completions);
                 } else {
                     scheduleWrite(owned);
                 }

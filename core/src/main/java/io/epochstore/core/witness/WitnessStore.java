@@ -22,8 +22,8 @@ public interface WitnessStore {
     /** Returns the register, whose first content is {@link WitnessRecord#EMPTY}. The result may be outdated. */
     Register readRegister(int containerId);
 
-    /** Writes the contents of all {@code registers} atomically, or returns false if any has another version now. */
-    boolean compareAndSet(List<Register> registers);
+    /** Writes the contents of all {@code written} atomically, or returns false if any of them or of {@code checked} has another version now. */
+    boolean compareAndSet(List<Register> written, List<Register> checked);
 
     /** Runs {@code listener}, which must not block, whenever the registers may have returned to an earlier state. */
     void addResetListener(Runnable listener);

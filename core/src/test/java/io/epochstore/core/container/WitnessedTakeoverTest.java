@@ -13,6 +13,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.witness.SimulatedWitness;
 import io.epochstore.core.witness.SimulatedWitness.Condition;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -129,6 +130,22 @@ class WitnessedTakeoverTest {
                     .isTrue();
 
             cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, cluster.startAppend(zombie, writer.newAppend(1, "x")));
+        });
+    }
+
+    @Test
+    void supersededOwnerAnswersNoReadAfterTheLossOfTheNextEpoch() {
+        runScenario(cluster -> {
+            cluster.useWitness();
+            Container zombie = cluster.openContainer("zombie");
+            Writer writer = cluster.createSegment(zombie, "a");
+            cluster.await(zombie.collectNow());
+            cluster.sleepMillis(2000);
+            Container next = cluster.openContainer("next");
+            cluster.append(next, writer.newAppend(1, "x"));
+            cluster.getObjects().keySet().removeAll(List.of("c3/epoch/E2", "c3/E2/journal/O1"));
+
+            cluster.assertFailure(ErrorCode.NOT_OWNER, zombie.getSegmentInfo(writer.segmentId()));
         });
     }
 

@@ -93,6 +93,26 @@ class NodeWitnessTest {
     }
 
     @Test
+    void unchangedPositionIsCheckedByALaterRequestWithoutAWrite() {
+        runScenario(fixture -> {
+            fixture.registers.setWriteInterval(Duration.ofMillis(100));
+            fixture.recordPosition(fixture.owner, createPosition(1, 1));
+            var registers = fixture.registers.takeSnapshot();
+            fixture.sleepMillis(200);
+            CompletableFuture<Void> first = fixture.owner.recordPosition(createPosition(1, 1));
+            fixture.scheduler.sleep(Duration.ofNanos(50_000));
+            CompletableFuture<Void> second = fixture.owner.recordPosition(createPosition(1, 1));
+
+            fixture.scheduler.await(first);
+            assertThat(fixture.registers.takeSnapshot()).isEqualTo(registers);
+            var _ = fixture.contender.revokeEpoch(1, fixture.scheduler);
+            fixture.sleepMillis(300);
+
+            assertThat(second).isCompletedExceptionally();
+        });
+    }
+
+    @Test
     void secondClaimOfAnEpochIsRejected() {
         runScenario(fixture -> {
             fixture.recordPosition(fixture.owner, createPosition(1, 0));

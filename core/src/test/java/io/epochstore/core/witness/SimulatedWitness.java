@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The registers of a witness in a simulation. A request and its response each take up to 3 ms. */
 public final class SimulatedWitness {
@@ -80,10 +81,10 @@ public final class SimulatedWitness {
         }
 
         @Override
-        public boolean compareAndSet(List<Register> updates) {
+        public boolean compareAndSet(List<Register> updates, List<Register> checked) {
             return executeRequest(() -> {
                 writeCount++;
-                boolean current = updates.stream()
+                boolean current = Stream.concat(updates.stream(), checked.stream())
                         .allMatch(update -> getRegister(update.containerId()).version() == update.version());
                 if (current) {
                     updates.forEach(update -> registers.put(update.containerId(), update.withNextVersion()));

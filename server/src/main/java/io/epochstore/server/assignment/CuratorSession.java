@@ -104,11 +104,18 @@ public final class CuratorSession implements ZooKeeperSession {
     public void setData(List<Update> updates) throws Exception {
         List<CuratorOp> operations = new ArrayList<>();
         for (Update update : updates) {
-            operations.add(curator.transactionOp()
-                    .setData()
-                    .compressed()
-                    .withVersion(update.expectedVersion())
-                    .forPath(update.path(), update.data().toByteArray()));
+            ByteString data = update.data();
+            operations.add(
+                    data == null
+                            ? curator.transactionOp()
+                                    .check()
+                                    .withVersion(update.expectedVersion())
+                                    .forPath(update.path())
+                            : curator.transactionOp()
+                                    .setData()
+                                    .compressed()
+                                    .withVersion(update.expectedVersion())
+                                    .forPath(update.path(), data.toByteArray()));
         }
         curator.transaction().forOperations(operations);
     }

@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The witness of a cluster: the permanent znode {@code positions/<container>} of each container. Thread-safe. Requests run
@@ -44,10 +46,10 @@ final class PositionZnodes implements WitnessStore {
     }
 
     @Override
-    public boolean compareAndSet(List<Register> registers) {
-        List<Update> updates = registers.stream()
-                .map(register -> new Update(
-                        getPath(register.containerId()), encodeRecord(register.content()), register.version()))
+    public boolean compareAndSet(List<Register> written, List<Register> checked) {
+        List<Update> updates = Stream.concat(
+                        written.stream().map(register -> toUpdate(register, encodeRecord(register.content()))),
+                        checked.stream().map(register -> toUpdate(register, null)))
                 .toList();
         return executeRequest(() -> {
             try {
@@ -99,6 +101,10 @@ final class PositionZnodes implements WitnessStore {
         } catch (Exception failure) {
             throw new WitnessUnavailableException("ZooKeeper request failed: " + failure.getMessage(), failure);
         }
+    }
+
+    private Update toUpdate(Register register, @Nullable ByteString data) {
+        return new Update(getPath(register.containerId()), data, register.version());
     }
 
     private String getPath(int containerId) {

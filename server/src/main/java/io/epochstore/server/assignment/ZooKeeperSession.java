@@ -19,8 +19,8 @@ public interface ZooKeeperSession extends AutoCloseable {
     /** The content of a znode. */
     record Znode(ByteString data, int version) {}
 
-    /** One write of a transaction. */
-    record Update(String path, ByteString data, int expectedVersion) {}
+    /** One write of a transaction. Without {@code data}, it only checks the version. */
+    record Update(String path, @Nullable ByteString data, int expectedVersion) {}
 
     /** Connects in the background. */
     void start();

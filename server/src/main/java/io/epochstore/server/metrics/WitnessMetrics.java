@@ -21,7 +21,7 @@ public record WitnessMetrics(NodeWitness witness) implements MeterBinder {
                         "epochstore.witness.fallbacks",
                         witness,
                         source -> source.getStatus().fallbackCount())
-                .description("Commits that were acknowledged before ZooKeeper had recorded their position")
+                .description("Commits and ownership probes that proceeded without an answer from ZooKeeper")
                 .register(registry);
         FunctionTimer.builder(
                         "epochstore.witness.wait",
@@ -29,7 +29,7 @@ public record WitnessMetrics(NodeWitness witness) implements MeterBinder {
                         source -> source.getStatus().commitCount(),
                         source -> source.getStatus().waitNanos(),
                         TimeUnit.NANOSECONDS)
-                .description("The time that the witness adds to a commit")
+                .description("The time for which commits and ownership probes wait for the witness")
                 .register(registry);
     }
 }

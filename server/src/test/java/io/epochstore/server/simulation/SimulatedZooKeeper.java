@@ -192,9 +192,13 @@ final class SimulatedZooKeeper {
             }
         }
         for (Update update : updates) {
-            StoredZnode previous = getZnode(update.path());
-            var content = new Znode(update.data(), previous.content().version() + 1);
-            writeZnode(update.path(), new StoredZnode(content, previous.ephemeralOwner()), EventType.NodeDataChanged);
+            ByteString data = update.data();
+            if (data != null) {
+                StoredZnode previous = getZnode(update.path());
+                var content = new Znode(data, previous.content().version() + 1);
+                writeZnode(
+                        update.path(), new StoredZnode(content, previous.ephemeralOwner()), EventType.NodeDataChanged);
+            }
         }
     }
 

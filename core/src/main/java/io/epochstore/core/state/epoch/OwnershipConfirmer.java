@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Either of two proofs suffices, provided that it <em>began</em> after the arrival:
  *
  * <ul>
- *   <li>A probe finds no next epoch record.
+ *   <li>A probe finds no next epoch record, and no revocation in the witness.
  *   <li>A log slot has committed, with all earlier slots. The log ends before a successor claims its epoch, so no slot whose
  *       first PUT follows the claim commits. A hedge or retry proves nothing, since the first PUT may have landed.
  * </ul>
@@ -61,9 +62,10 @@ public final class OwnershipConfirmer {
     @GuardedBy("this")
     private @Nullable PendingRead deferredReads;
 
-    public OwnershipConfirmer(EpochContext context) {
+    /** {@code witnessClaim} starts a check of this epoch in the witness, which fails if the epoch is revoked. */
+    public OwnershipConfirmer(EpochContext context, Supplier<CompletableFuture<Void>> witnessClaim) {
         this.context = context;
-        this.prober = new OwnershipProber(context);
+        this.prober = new OwnershipProber(context, witnessClaim);
     }
 
     /** Returns a future that completes once a probe has confirmed ownership. */

@@ -7,6 +7,7 @@ import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Parallel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ final class OwnershipProber {
     private static final int MAX_CONCURRENT_PROBES = 2;
 
     private final EpochContext context;
+    private final Supplier<CompletableFuture<Void>> witnessClaim;
 
     @GuardedBy("this")
     private @Nullable CompletableFuture<Void> nextProbe;
@@ -26,7 +28,8 @@ final class OwnershipProber {
     @GuardedBy("this")
     private int taskCount;
 
-    OwnershipProber(EpochContext context) {
+    OwnershipProber(EpochContext context, Supplier<CompletableFuture<Void>> witnessClaim) {
+        this.witnessClaim = witnessClaim;
         this.context = context;
     }
 
@@ -50,8 +53,10 @@ final class OwnershipProber {
 
     private void runProbes() {
         for (var probe = takeNext(); probe != null; probe = takeNext()) {
+            CompletableFuture<Void> witnessed = witnessClaim.get();
             List<ChunkKey> keys = context.store().listSuccessorProbes(context.epoch());
             Parallel.forEach(context.getScheduler(), "probe-ownership", keys.size(), keys, this::throwIfPresent);
+            context.getScheduler().await(witnessed);
             probe.complete(null);
         }
     }

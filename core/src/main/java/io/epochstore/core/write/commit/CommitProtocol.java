@@ -49,6 +49,11 @@ public record CommitProtocol(
         return witness.recordPosition(new TakeoverHint(context.epoch(), 0, endOffset, attemptId));
     }
 
+    /** Confirms that the witness has no revocation of this epoch and no later claim, whose record the store may have lost. */
+    public CompletableFuture<Void> witnessClaim() {
+        return witnessSlots(0);
+    }
+
     /** Periodically records in the journal, without waiting, that all slots below {@code endOffset} have committed. */
     void recordCommit(long endOffset) {
         if (endOffset % RECORD_INTERVAL == 0
