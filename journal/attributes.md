@@ -7,7 +7,7 @@
 | Key | Bytes, or two numbers | Numbers. Table descriptors embed their bounds in permanent epoch records, so a key must not be user text. Three words also fit the state machine's row cache |
 | Floor lookup | Reverse iterators, or descending storage | Descending storage. The tables have only forward seeks |
 | Removing index entries under retention | The writer deletes ranges, or entries expire with their append | Expiry. Retention runs in the container, where no writer sees it. An expired attribute is absent from the truncation on, so a condition never depends on when marking runs. It costs a second row |
-| Range deletion | Stored range tombstones, or expansion at the checkpoint | Expansion. Range tombstones need a version in every row and a check in every lookup. The cost is that one large deletion delays a checkpoint; it was not measured beyond 3,000 rows |
+| Range deletion | Stored range tombstones, or expansion at the checkpoint | Expansion. Range tombstones need a version in every row and a check in every lookup. The cost is that one large deletion delays a checkpoint. In the simulator, deleting 2 million attributes took 16 s, and a lookup that crossed them before that checkpoint 8 s; two minutes later it took 33 ms |
 | Retrying an update without an append | A version for each segment, or no retry | No retry. A version makes independent updates conflict, and an update that must apply exactly once can be part of an append |
 
 ## Event times
