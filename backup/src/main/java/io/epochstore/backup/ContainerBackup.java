@@ -113,7 +113,7 @@ final class ContainerBackup {
                 version.scanExtents(start.segmentId(), start.offset()).iterator());
         copier.forEachChunk(
                 Stream.generate(() -> extents.hasNext() && !deadline.hasPassed()
-                                ? Optional.of(extents.next())
+                                ? Optional.ofNullable(extents.next())
                                 : Optional.<ExtentRow>empty())
                         .takeWhile(Optional::isPresent)
                         .flatMap(extent -> extent.flatMap(ChunkReference::of).stream()),
