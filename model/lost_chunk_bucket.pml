@@ -2,7 +2,7 @@
  * successor it reports every slot as absent, and accepts no seal and no fence. The log is in that bucket or in another.
  * Each MUTANT_* or UNSAFE_* flag removes one rule of docs/buckets.md, and must violate an assertion:
  *   MUTANT_LOST_JOURNAL_BUCKET_IS_EMPTY   a takeover takes the retired bucket for an empty journal
- *   MUTANT_LOST_JOURNAL_UNREPORTED        a repair does so, and leaves the segments open
+ *   MUTANT_LOST_JOURNAL_UNREPORTED        a repair does so, and suspends no segment
  *   UNSAFE_LOST_BUCKET_ACCEPTS_PUTS       the operator has not denied PUTs
  * Code: owner is EpochLog and JournalWriter; successor is EpochRecovery, or else SurvivingJournal and SurvivingLog. */
 

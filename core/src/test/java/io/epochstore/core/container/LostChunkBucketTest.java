@@ -30,6 +30,7 @@ import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The recovery from the loss of an added chunk bucket. */
 class LostChunkBucketTest {
@@ -135,6 +136,30 @@ class LostChunkBucketTest {
             // The paused owner may have created a chunk after the repair.
             cluster.await(next.auditNow(0));
             assertThat(runFsck(cluster, buckets).problems()).isEmpty();
+        });
+    }
+
+    /** The terminal record hides the lost journal from the check of the second attempt. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void repeatedRepairSuspendsTheSegmentsOfALostJournal(int logBucketCount) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, logBucketCount);
+            buckets.addChunkBucket();
+            int lostBucket = logBucketCount + 1;
+            Container owner = openWithJournalIn(cluster, bucket -> bucket == lostBucket);
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.append(owner, writer.newAppend(1, "one"));
+            owner.close();
+            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b" + lostBucket));
+            buckets.retireLostChunkBucket(lostBucket);
+
+            cluster.interruptRepair(buckets);
+            cluster.repairContainer(buckets);
+
+            Container next = cluster.openContainer("next");
+            assertThat(cluster.readAll(next, writer)).isEqualTo("one");
+            assertThat(cluster.await(next.getSegmentInfo(writer.segmentId())).suspended()).isTrue();
         });
     }
 

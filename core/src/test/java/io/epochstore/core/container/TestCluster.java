@@ -20,6 +20,7 @@ import io.epochstore.core.format.layout.Checksums;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.ExtentRow;
@@ -27,6 +28,7 @@ import io.epochstore.core.format.metadata.MetadataBulkLoader;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.format.table.TableStore;
+import io.epochstore.core.history.NewHistory;
 import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.simulation.SimulatedBuckets;
@@ -176,6 +178,17 @@ final class TestCluster {
 
     void repairContainer(SimulatedBuckets buckets) {
         runRepair(buckets, RepairOptions.DEFAULT);
+    }
+
+    /** Leaves what a repair has written if it stops after its terminal record. */
+    void interruptRepair(SimulatedBuckets buckets) {
+        MonitoredBuckets directory = buckets.openDirectory(store.connect("interrupted", environment, allocator), environment);
+        sleepMillis(1000);
+        var _ = NewHistory.begin(
+                new ContainerStore(directory.openRetryingStore(), directory, CLUSTER.clusterId(), CONTAINER_ID, Rereader.withBackoff(environment)),
+                environment,
+                "repair",
+                0);
     }
 
     /** Makes suspended segments of the bytes in lost+found. */
