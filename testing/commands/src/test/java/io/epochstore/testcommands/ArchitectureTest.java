@@ -62,8 +62,8 @@ class ArchitectureTest {
                     protocol    | runtime objectstore simulator core client server emulator harness cli
                     client      | runtime objectstore simulator core server emulator harness cli
                     emulator    | objectstore simulator core protocol client server harness cli
-                    server      | simulator backup client emulator harness cli kafka
-                    kafka       | simulator backup client emulator harness cli
+                    server      | simulator backup client emulator harness cli kafka core.tools.fsck core.tools.repair
+                    kafka       | simulator backup client emulator harness cli core.tools.fsck core.tools.repair
                     cli         | simulator harness verifier testcommands
                     harness     | simulator server verifier cli
                     verifier    | simulator core server cli harness.load harness.trace harness.verify harness.fault
