@@ -50,7 +50,11 @@ Each of about 14 attempts recovered the container again, or read the whole corru
 - **Bisecting a corrupt chunk serially.** Half of a 40 MB chunk took 69 s. A failing range is now split in 32 parts that are read in parallel.
 - **Taking a terminal record's placement for an owner's.** It has no log, and so hid the buckets of the epoch before it.
 - **Listing bytes in a retired bucket in lost+found.** The operator may empty that bucket after the repair, so they are copied.
+- **Listing unverified chunks in lost+found.** No check reads the chunks of a segment without a row, so a corrupt one was adopted and then failed its reads. Four of 20 simulated histories with several damaged objects showed it.
+- **Forgetting a truncation.** The start offset of a segment in lost+found came from an obsolete row that the repair did not keep, so the next repair listed truncated bytes. The entries now have it.
 
 ## Not built
+
+A module for `fsck` and `repair`. The tests and simulations of `core` use both, which Maven forbids if they depend on `core`. `ArchitectureTest` checks instead that no node depends on them.
 
 A `--source` option that reads a second copy of the store. Putting its chunks at their keys and repeating the repair has the same effect.

@@ -159,7 +159,8 @@ class LostChunkBucketTest {
 
             Container next = cluster.openContainer("next");
             assertThat(cluster.readAll(next, writer)).isEqualTo("one");
-            assertThat(cluster.await(next.getSegmentInfo(writer.segmentId())).suspended()).isTrue();
+            assertThat(cluster.await(next.getSegmentInfo(writer.segmentId())).suspended())
+                    .isTrue();
         });
     }
 

@@ -182,10 +182,16 @@ final class TestCluster {
 
     /** Leaves what a repair has written if it stops after its terminal record. */
     void interruptRepair(SimulatedBuckets buckets) {
-        MonitoredBuckets directory = buckets.openDirectory(store.connect("interrupted", environment, allocator), environment);
+        MonitoredBuckets directory =
+                buckets.openDirectory(store.connect("interrupted", environment, allocator), environment);
         sleepMillis(1000);
         var _ = NewHistory.begin(
-                new ContainerStore(directory.openRetryingStore(), directory, CLUSTER.clusterId(), CONTAINER_ID, Rereader.withBackoff(environment)),
+                new ContainerStore(
+                        directory.openRetryingStore(),
+                        directory,
+                        CLUSTER.clusterId(),
+                        CONTAINER_ID,
+                        Rereader.withBackoff(environment)),
                 environment,
                 "repair",
                 0);

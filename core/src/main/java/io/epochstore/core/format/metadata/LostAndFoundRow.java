@@ -13,9 +13,16 @@ import java.util.List;
  * @param segmentId the stored id that the object states
  * @param key a pack, segment or log chunk
  * @param name the segment's last known name, or empty
+ * @param segmentStartOffset the offset below which the segment is proved to be truncated
  */
 public record LostAndFoundRow(
-        long segmentId, long startOffset, long endOffset, ChunkKey key, Reason reason, String name) {
+        long segmentId,
+        long startOffset,
+        long endOffset,
+        ChunkKey key,
+        Reason reason,
+        String name,
+        long segmentStartOffset) {
     /** Why no segment has the bytes. The ordinal is the stored code. */
     public enum Reason {
         /** The offsets are proved, but no row shows whether the segment still exists. */
@@ -33,7 +40,10 @@ public record LostAndFoundRow(
         key.writeTo(value);
         return new Row(
                 rowKey.toByteArray(),
-                value.writeByte(REASONS.indexOf(reason)).writeString(name).toByteArray());
+                value.writeByte(REASONS.indexOf(reason))
+                        .writeString(name)
+                        .writeVarLong(segmentStartOffset)
+                        .toByteArray());
     }
 
     static LostAndFoundRow readFrom(byte[] rowKey, BinaryReader value, int containerId) {
@@ -43,7 +53,8 @@ public record LostAndFoundRow(
                 value.readVarLong(),
                 ChunkKey.readFrom(value, containerId),
                 REASONS.get(value.readByte()),
-                value.readString());
+                value.readString(),
+                value.readVarLong());
         var _ = TaggedFields.readFrom(value);
         return row;
     }

@@ -133,11 +133,13 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
         long segmentId = page.segmentId();
         maxSegmentId = Math.max(maxSegmentId, segmentId);
         Optional<SegmentDraft> segment = segments.findSegment(segmentId);
-        Optional<String> name = segment.flatMap(SegmentDraft::findName);
+        Optional<String> name = segment.flatMap(SegmentDraft::findName).or(() -> lostAndFound.findName(segmentId));
+        long startOffset = segment.map(SegmentDraft::getStartOffset).orElse(0L);
         List<ByteSource> proved = new ArrayList<>();
         for (ByteSource source : sources) {
             if (source.role() == ByteSource.Role.UNPROVED) {
-                lostAndFound.addSource(segmentId, name, source, LostAndFoundRow.Reason.UNPROVED_POSITION);
+                lostAndFound.addSource(
+                        segmentId, name, /* startOffset= */ 0, source, LostAndFoundRow.Reason.UNPROVED_POSITION);
             } else if (!segments.isProvedDeleted(segmentId)) {
                 proved.add(source);
             }
@@ -150,8 +152,8 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
             proved.stream()
                     .filter(ByteSource::isReadable)
                     .map(source -> context.isRetired(source.getKey()) ? copySource(segmentId, source) : source)
-                    .forEach(source ->
-                            lostAndFound.addSource(segmentId, name, source, LostAndFoundRow.Reason.NO_SEGMENT));
+                    .forEach(source -> lostAndFound.addSource(
+                            segmentId, name, startOffset, source, LostAndFoundRow.Reason.NO_SEGMENT));
         }
     }
 

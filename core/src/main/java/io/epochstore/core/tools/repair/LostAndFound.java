@@ -53,14 +53,16 @@ final class LostAndFound {
                         && row.endOffset() <= source.endOffset());
     }
 
-    void addSource(long segmentId, Optional<String> name, ByteSource source, LostAndFoundRow.Reason reason) {
+    void addSource(
+            long segmentId, Optional<String> name, long startOffset, ByteSource source, LostAndFoundRow.Reason reason) {
         var row = new LostAndFoundRow(
                 segmentId,
                 source.startOffset(),
                 source.endOffset(),
                 source.getKey(),
                 reason,
-                name.or(() -> findName(segmentId)).orElse(""));
+                name.orElse(""),
+                startOffset);
         addedRows.putIfAbsent(identifyRow(row), row);
     }
 

@@ -93,6 +93,17 @@ final class SourceResolver {
         Predicate<ByteSource> isSuspect =
                 source -> source.range().listCopies().stream().anyMatch(isUnreliable);
         List<ByteSource> verified = verifySources(sources, isSuspect);
+        if (rows.isUnchecked(page.segmentId())) {
+            verified = context
+                    .mapPayloadsInParallel(
+                            verified,
+                            source -> source.isReadable() && source.role() != Role.UNPROVED && !isSuspect.test(source)
+                                    ? verifyUnservedSource(source, rows.isAdopted(page.segmentId()))
+                                    : List.of(source))
+                    .stream()
+                    .flatMap(List::stream)
+                    .toList();
+        }
         // No check reads an unreferenced chunk, and the damaged chunks of earlier repairs are among them.
         RangeSet<Long> gaps = TreeRangeSet.create();
         verified.stream().filter(source -> !source.isReadable()).forEach(source -> gaps.add(source.getOffsets()));
@@ -231,6 +242,19 @@ final class SourceResolver {
         context.mapPayloadsInParallel(requireNonNull(bySelection.get(true)), this::verifySource)
                 .forEach(verified::addAll);
         return verified;
+    }
+
+    /** Keeps an intact {@code source} as it is. The damage of an adopted one is not new: the repair that listed it has read it. */
+    private List<ByteSource> verifyUnservedSource(ByteSource source, boolean isAdopted) {
+        List<ByteSource> parts = verifySource(isAdopted ? source.withRole(Role.SPARE) : source);
+        if (parts.stream()
+                .anyMatch(part -> part.isReadable() && part.getOffsets().equals(source.getOffsets()))) {
+            return List.of(source);
+        }
+        return isAdopted
+                ? Stream.concat(Stream.of(source.withRole(Role.DAMAGED)), parts.stream())
+                        .toList()
+                : parts;
     }
 
     /** Splits {@code source} into its readable parts, which must be copied. */

@@ -80,6 +80,9 @@ final class SurvivingRows {
         codec = new RowCodec(context.getContainerId());
         tables.iterateEntries(table -> table != Table.EXTENTS).forEachRemaining(this::addEntry);
         nameEntries.forEach(this::addName);
+        lostAndFound.getStoredRows().stream()
+                .filter(row -> row.segmentStartOffset() > 0)
+                .forEach(row -> segments.requireSegment(row.segmentId()).raiseStartOffset(row.segmentStartOffset()));
     }
 
     /** Applies the log of {@code survey}, after which {@code tailLossCause} may have held any number of operations. Blocks. */
@@ -119,6 +122,12 @@ final class SurvivingRows {
     /** Returns whether this repair has made a segment of the bytes of {@code segmentId} in lost+found. */
     boolean isAdopted(long segmentId) {
         return segments.isAdopted(segmentId);
+    }
+
+    /** Returns whether the rows have no live segment for {@code segmentId}, so that no check has read its chunks. */
+    boolean isUnchecked(long segmentId) {
+        return isAdopted(segmentId)
+                || segments.findSegment(segmentId).filter(SegmentDraft::isLive).isEmpty();
     }
 
     /** Returns whether neither the tables nor the log, nor a known loss in them, account for the creation of {@code segmentId}. */

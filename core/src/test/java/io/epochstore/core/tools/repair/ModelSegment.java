@@ -69,7 +69,7 @@ final class ModelSegment {
         if (pendingAppend != null
                 && (pendingAppend.result().state() == Future.State.SUCCESS || storedLength > content.length())) {
             applyAppend(pendingAppend.writer(), pendingAppend.text());
+            pendingAppend = null;
         }
-        pendingAppend = null;
     }
 }

@@ -203,7 +203,12 @@ final class RepairChecker {
     private void checkResolvedSegment(ModelSegment segment, SegmentInfo before) {
         SegmentInfo info = cluster.await(owner.container().getSegmentInfo(before.name()));
         assertThat(info.suspended()).isFalse();
-        // A fenced owner may have completed the upload of lost bytes meanwhile.
+        // A fenced owner may have completed the upload of lost bytes meanwhile, also of an unacknowledged append.
+        if (findReportedSuspension(segment) == Suspension.APPENDS && info.length() > before.length()) {
+            segment.resolvePendingAppend(info.length());
+            assertThat(cluster.readText(owner.container(), info.segmentId(), info.length() - 1, info.length()))
+                    .isEqualTo(segment.content.substring((int) info.length() - 1, (int) info.length()));
+        }
         assertThat(info.length())
                 .as("length after each request to a fenced owner")
                 .isBetween(before.length(), (long) segment.content.length());

@@ -20,9 +20,11 @@ import io.epochstore.core.format.metadata.AttributeTables;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.PinSelector;
+import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.core.history.IdRenewal;
 import io.epochstore.core.history.NewHistory;
 import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.core.tools.fsck.Problem;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
@@ -206,6 +208,61 @@ class SuspensionTest {
                             .isEmpty())
                     .isTrue();
             assertThat(cluster.getObjects().keySet()).noneMatch(key -> key.contains("/pack/"));
+        });
+    }
+
+    @Test
+    void lostAndFoundOmitsACorruptBlockAndTheAdoptionReportsItsLoss() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            String text = "a".repeat(3 << 20);
+            fixture.appendText(text);
+            fixture.collectGarbage();
+            fixture.owner.process().kill();
+            int blockBytes = fixture.getFirstBlockBytes();
+            String key = fixture.getFirstChunkKey();
+            fixture.damageObject(key, InjectedDamage.Kind.FLIP_FIRST_BYTE);
+            cluster.getObjects().keySet().removeIf(stored -> stored.contains("/table/"));
+
+            assertThat(fixture.repairOnce().damagedObjects())
+                    .extracting(Problem::subject)
+                    .contains(key);
+
+            assertThat(exportLostAndFound(cluster)).containsExactly(text.substring(blockBytes));
+            assertThat(cluster.runRepair()).isEmpty();
+            assertThat(fixture.commitDecision(new Decision.Adopt(_ -> true)).lostRanges())
+                    .singleElement()
+                    .returns((long) blockBytes, FsckReport.LostRange::endOffset)
+                    .returns(key, FsckReport.LostRange::key);
+            assertThat(fixture.readText(blockBytes, Long.MAX_VALUE)).isEqualTo(text.substring(blockBytes));
+        });
+    }
+
+    @Test
+    void lostAndFoundKeepsTheStartOffsetThatAnObsoleteRowProves() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Container container = fixture.owner.container();
+            fixture.appendText("aaa");
+            cluster.await(container.checkpointNow());
+            fixture.appendText("bbb");
+            cluster.await(container.truncateSegment(fixture.segmentId, 3));
+            // A merge makes the table chunks so far obsolete.
+            for (int index = 0; index < TableSettings.DEFAULT.level0MergeThreshold(); index++) {
+                cluster.await(container.createSegment("other" + index, RetentionPolicy.KEEP_ALL, 0));
+                cluster.await(container.checkpointNow());
+            }
+            cluster.sleepMillis(500);
+            fixture.owner.process().kill();
+            cluster.recoverVersion()
+                    .journal()
+                    .tables()
+                    .forEach(table -> cluster.getObjects().remove(table.key().format()));
+
+            fixture.repairOnce();
+
+            assertThat(exportLostAndFound(cluster)).containsOnly("bbb");
+            assertThat(cluster.runRepair()).isEmpty();
+            fixture.adoptAll();
+            assertThat(fixture.getInfo().startOffset()).isEqualTo(3);
         });
     }
 
