@@ -6,6 +6,7 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.HistoryRecords;
 import io.epochstore.core.format.layout.ImportRecords;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.PinSelector;
@@ -13,6 +14,7 @@ import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.recovery.HistoryBoundary;
 import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.runtime.Environment;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -28,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public record CopyImport(ContainerStore store, Environment environment, TableStore tables, String author) {
     private static final Logger LOG = LoggerFactory.getLogger(CopyImport.class);
+    private static final Duration UNREACHABLE_BUCKET_DELAY = Duration.ofSeconds(2);
     private static final String PIN_REASON = "unreferenced chunks of an imported copy";
 
     /** Returns the id of the store's latest accepted restore, unless a history of this container has begun since. */
@@ -47,6 +50,10 @@ public record CopyImport(ContainerStore store, Environment environment, TableSto
                 inspection = new CopyInspection(store, environment.scheduler(), tables, state);
                 inspection.verifyCopy();
             } catch (CorruptObjectException inconsistency) {
+                if (isInUnreachableBucket(inconsistency.getKey())) {
+                    environment.scheduler().sleep(UNREACHABLE_BUCKET_DELAY);
+                    continue;
+                }
                 if (inconsistency.isRefused()) {
                     throw inconsistency;
                 }
@@ -111,6 +118,12 @@ public record CopyImport(ContainerStore store, Environment environment, TableSto
     private RecoveredState orEmptyState(Optional<RecoveredState> state) {
         return state.orElseGet(() -> new RecoveredState(
                 new JournalState(store.containerId(), 0, 0, List.of(), List.of(), 0, List.of(), List.of()), List.of()));
+    }
+
+    /** A log chunk that the other buckets lack is unavailable, and not lost, while its last bucket is down. */
+    private boolean isInUnreachableBucket(String key) {
+        return ChunkKey.parse(key).orElse(null) instanceof LogKey copy
+                && !store.buckets().isReachable(copy.bucket());
     }
 
     private boolean isComplete(long importId) {

@@ -24,6 +24,7 @@ import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.simulator.StoreRequest;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -344,6 +345,28 @@ class RestoreTest {
             buckets.loseBucket(3);
 
             assertStartsWith(cluster, importCopy(cluster), "restored;");
+        });
+    }
+
+    @Test
+    void importWaitsForTheLogBucketThatDecidesItsLastSlot() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("original");
+            var _ = writeSegment(cluster, owner);
+            cluster.sleepMillis(1000);
+            long lastOffset = owner.getStatus().hint().logOffset() - 1;
+            owner.close();
+            cluster.getObjects().remove(new LogKey(CONTAINER_ID, 1, lastOffset, 1).format());
+            buckets.loseBucket(3);
+            acceptRestore(cluster);
+
+            CompletableFuture<?> imported = HistoryFixture.startImport(cluster, "restored");
+            cluster.sleepMillis(120_000);
+            buckets.restoreBucket();
+            cluster.await(imported);
+
+            assertStartsWith(cluster, cluster.openContainer("restored"), "restored;");
         });
     }
 
