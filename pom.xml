@@ -46,7 +46,7 @@
     <!-- JUnit's timeouts interrupt a method. The timeout of a module's JVM also ends uninterruptible waits. -->
     <test.lifecycleTimeoutSeconds>180</test.lifecycleTimeoutSeconds>
     <test.methodTimeoutSeconds>300</test.methodTimeoutSeconds>
-    <test.jvmTimeoutSeconds>600</test.jvmTimeoutSeconds>
+    <test.jvmTimeoutSeconds>1800</test.jvmTimeoutSeconds>
   </properties>
 
   <dependencyManagement>

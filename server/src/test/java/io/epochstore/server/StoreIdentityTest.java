@@ -56,11 +56,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts nodes on copies of a cluster's bucket, and with a second ZooKeeper. */
+@Execution(ExecutionMode.CONCURRENT)
 class StoreIdentityTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(45);
 
