@@ -1,7 +1,11 @@
 package io.epochstore.core.tools.repair;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.metadata.LostAndFoundRow;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -9,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The index of stored bytes that no segment serves, and that are not proved to be truncated or deleted. Not thread-safe. */
@@ -48,7 +53,7 @@ final class LostAndFound {
     void removeServedRows(long segmentId, ByteSource source) {
         storedRows
                 .get(segmentId)
-                .removeIf(row -> row.key().equals(source.getKey())
+                .removeIf(row -> identifyChunk(row.key()).equals(identifyChunk(source.getKey()))
                         && row.startOffset() >= source.startOffset()
                         && row.endOffset() <= source.endOffset());
     }
@@ -76,11 +81,20 @@ final class LostAndFound {
 
     /** Returns the rows that no earlier repair has. */
     List<LostAndFoundRow> listNewRows() {
-        Set<LostAndFoundRow> stored = Set.copyOf(storedRows.values());
-        return addedRows.values().stream().filter(row -> !stored.contains(row)).toList();
+        Function<LostAndFoundRow, List<?>> describeRow =
+                row -> List.of(identifyRow(row), row.endOffset(), row.reason());
+        Set<List<?>> stored = storedRows.values().stream().map(describeRow).collect(toImmutableSet());
+        return addedRows.values().stream()
+                .filter(row -> !stored.contains(describeRow.apply(row)))
+                .toList();
     }
 
     private static List<?> identifyRow(LostAndFoundRow row) {
-        return List.of(row.segmentId(), row.startOffset(), row.key());
+        return List.of(row.segmentId(), row.startOffset(), identifyChunk(row.key()));
+    }
+
+    /** Each repair names whichever copy of a log chunk has answered first. */
+    private static ChunkKey identifyChunk(ChunkKey key) {
+        return key instanceof LogKey copy ? copy.inBucket(ChunkKey.HASHED) : key;
     }
 }

@@ -63,6 +63,38 @@ class RepairSimulationTest {
                 seed, RepairCluster.Layout.REPLICATED_LOG, "/", UnaryOperator.identity(), UnaryOperator.identity());
     }
 
+    /** Half of the samples lose the last record, and half a table chunk too. The operator reports the records. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void losesNoByteWithConsecutiveJournalRecords(long seed) {
+        for (int sample = 0; sample < SAMPLES_OF_SEVERAL_OBJECTS; sample++) {
+            var random = new SplittableRandom(sample);
+            assertThatCode(() -> RepairCluster.runScenario(seed, cluster -> {
+                        RandomHistory history = runHistory(cluster, seed);
+                        JournalState journal = cluster.recoverVersion().journal();
+                        long lastOffset = journal.offset() - (random.nextBoolean() ? 0 : random.nextInt(8));
+                        List<ChunkKey> recordKeys = LongStream.rangeClosed(
+                                        Math.max(JournalState.FIRST_SLOT, lastOffset - random.nextInt(1, 12)),
+                                        lastOffset)
+                                .<ChunkKey>mapToObj(journal::getJournalKey)
+                                .filter(key -> cluster.getObjects().containsKey(key.format()))
+                                .toList();
+                        List<InjectedDamage> damage = Stream.concat(
+                                        journal.tables().stream()
+                                                .skip(random.nextInt(
+                                                        2 * journal.tables().size() + 1))
+                                                .limit(1)
+                                                .map(TableChunkDescriptor::key),
+                                        recordKeys.stream())
+                                .map(key -> InjectedDamage.inject(cluster, key.format(), InjectedDamage.Kind.DELETE))
+                                .toList();
+                        checkRepairOfSeveralObjects(cluster, history, damage, recordKeys);
+                    }))
+                    .as("seed %s, sample %s", seed, sample)
+                    .doesNotThrowAnyException();
+        }
+    }
+
     @ParameterizedTest
     @MethodSource("listSeeds")
     void losesOnlyWhatSeveralCorruptObjectsHeld(long seed) {
@@ -156,10 +188,21 @@ class RepairSimulationTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void losesOnlyWhatARebuiltTableChunkHeld(long seed) {
+        deleteEachRebuiltTableChunk(seed, RepairCluster.Layout.DEFAULT);
+    }
+
+    /** Lost+found has log chunks, of which the second repair may read other copies. */
+    @ParameterizedTest
+    @ValueSource(longs = {105, 111, 115})
+    void losesOnlyWhatARebuiltTableChunkHeldWithAReplicatedLog(long seed) {
+        deleteEachRebuiltTableChunk(seed, RepairCluster.Layout.REPLICATED_LOG);
+    }
+
+    private static void deleteEachRebuiltTableChunk(long seed, RepairCluster.Layout layout) {
         var tableCount = new AtomicInteger(1);
         for (int index = 0; index < tableCount.get(); index++) {
             int tableIndex = index;
-            RepairCluster.runScenario(seed, cluster -> {
+            RepairCluster.runScenario(seed, layout, cluster -> {
                 RandomHistory history = runHistory(cluster, seed);
                 InjectedDamage.inject(cluster, "c3/epoch/E1", InjectedDamage.Kind.FLIP_LAST_BYTE);
                 cluster.runRepair();
@@ -269,8 +312,13 @@ class RepairSimulationTest {
 
     private static void checkRepairOfSeveralObjects(
             RepairCluster cluster, RandomHistory history, List<InjectedDamage> damage) {
+        checkRepairOfSeveralObjects(cluster, history, damage, List.of());
+    }
+
+    private static void checkRepairOfSeveralObjects(
+            RepairCluster cluster, RandomHistory history, List<InjectedDamage> damage, List<ChunkKey> reportedKeys) {
         var conservation = new ByteConservation(cluster);
-        List<RepairReport> reports = cluster.runRepair();
+        List<RepairReport> reports = cluster.runRepair(reportedKeys);
         checkConservation(conservation, history, reports);
         RepairCluster.Node owner = cluster.startServingNode();
         history.resumeFencedOwners();
