@@ -10,8 +10,8 @@ Three runs of `fleet-slice` at each commit alternated on an idle 32-core machine
 | `ackP99Ms` | 284, 285, 284 | 287, 291, 287 |
 | `peakNodeRssMB` | 1,311, 1,314, 1,293 | 1,516, 1,361, 1,457 |
 
-The median node CPU time rose by 23%, which is 16 CPU-seconds or about 0.06 cores for each node. ZooKeeper's CPU time is not included. Latency barely changed,
-because the write to ZooKeeper overlaps the GETs of the fences.
+The median node CPU time rose by 23%, which is 16 CPU-seconds or about 0.06 cores for each node. ZooKeeper's CPU time is not included. The median latency rose by
+2 to 3 ms. Each commit now waits for a write to ZooKeeper, which here is one server on the same machine; an ensemble across zones will take longer.
 
 The rise is **not attributed**. These candidates were not measured alone on this machine:
 
