@@ -13,10 +13,17 @@ import org.apache.kafka.common.Uuid;
  * An entry of the catalog.
  *
  * @param serial a random number that is part of the segments' names, so that no request for a deleted topic reaches its successor
+ * @param configVersion increases with each change of {@code config}, so that a delayed compare-and-set cannot undo a later one
  * @param catalogSegmentId not stored. It changes with a restore, and with it the topic's id
  */
 public record Topic(
-        String name, long serial, State state, int partitionCount, TopicConfig config, long catalogSegmentId) {
+        String name,
+        long serial,
+        State state,
+        int partitionCount,
+        TopicConfig config,
+        long configVersion,
+        long catalogSegmentId) {
     public static final int MAX_PARTITION_COUNT = 4096;
 
     private static final String SEGMENT_PREFIX = "kafka/";
@@ -50,15 +57,15 @@ public record Topic(
     }
 
     Topic withState(State newState) {
-        return new Topic(name, serial, newState, partitionCount, config, catalogSegmentId);
+        return new Topic(name, serial, newState, partitionCount, config, configVersion, catalogSegmentId);
     }
 
     Topic withPartitionCount(int count) {
-        return new Topic(name, serial, state, count, config, catalogSegmentId);
+        return new Topic(name, serial, state, count, config, configVersion, catalogSegmentId);
     }
 
     Topic withConfig(TopicConfig newConfig) {
-        return new Topic(name, serial, state, partitionCount, newConfig, catalogSegmentId);
+        return new Topic(name, serial, state, partitionCount, newConfig, configVersion + 1, catalogSegmentId);
     }
 
     /** The format is in {@code docs/formats/kafka.md}. Equal topics have equal encodings, as a compare-and-set requires. */
@@ -73,7 +80,8 @@ public record Topic(
                 .writeList(
                         config.overrides().entrySet().asList(),
                         (setting, output) ->
-                                output.writeString(setting.getKey()).writeString(setting.getValue()));
+                                output.writeString(setting.getKey()).writeString(setting.getValue()))
+                .writeVarLong(configVersion);
         return ByteString.copyFrom(writer.toByteArray());
     }
 
@@ -91,6 +99,7 @@ public record Topic(
                 reader.readVarInt(),
                 new TopicConfig(ImmutableSortedMap.copyOf(
                         reader.readList(input -> Map.entry(input.readString(), input.readString())))),
+                reader.readVarLong(),
                 catalogSegmentId);
     }
 }

@@ -95,6 +95,7 @@ public final class TopicCatalog {
                 Topic.State.ACTIVE,
                 partitionCount,
                 config,
+                /* configVersion= */ 0,
                 findSegmentId(deadline).orElseThrow());
         try {
             forEachSegment(topic, 0, segment -> segments.createSegment(segment, config.toRetention(), deadline));
