@@ -55,6 +55,14 @@ entry until the commit, an estimated 400 bytes each; it was changed to one scan 
 
 The first restore simulation did not catch the mutant that ignores missing chunks within its 25 seeds. A mode that copies the data chunks before the metadata does.
 
+## Positions from before a history
+
+An independent model tester found two faults in the rule that compares a committed position with a later history.
+
+- A history that renews all ids is safe for any position, so the rule accepted it. The check of a move used the same rule, and the production ZooKeeper took the restore of an old backup
+  for a complete copy, after which it refused the original. Safe is not complete: a move now refuses such a history.
+- A position in an epoch after the history's parent was compared only by its log offset. An idle epoch has offset 0, so the repair of a stale copy reused the offsets of the epoch before it. Any later epoch is now refused.
+
 ## What stays of the skipped epochs
 
 Stores that released versions restored have such records, so they are still read, and the audit still quarantines an unreferenced chunk from before one. The design wanted the upgrade to pin all

@@ -9,9 +9,12 @@ import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RequestRefusedException;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.EnsembleRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.history.IdRenewal;
+import io.epochstore.core.history.NewHistory;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
@@ -28,6 +31,7 @@ import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.SegmentResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.server.identity.IdentityConflictException;
 import io.epochstore.server.identity.WrongStoreException;
 import io.grpc.ManagedChannel;
@@ -178,6 +182,23 @@ class StoreIdentityTest {
         startNode("node-0", copyBucket(), "copy");
 
         assertThat(readText("node-0")).isEqualTo("A");
+    }
+
+    @Test
+    void restoreOfAnOlderBackupIsNotAMove() {
+        var clusterId = UUID.fromString(cluster.getTopology().getClusterId());
+        InMemoryObjectStore restored = copyBucket();
+        appendText("node-0", "B");
+        cluster.getNode("node-0").drainAndClose();
+        NewHistory history =
+                NewHistory.begin(new ContainerStore(restored, clusterId, 0), SystemEnvironment.create(), "restore", 0);
+        var _ = history.commit(history.recoverEndedEpoch().orElseThrow(), IdRenewal.ALL, _ -> {});
+
+        startNode("staging", restored, "copy");
+
+        awaitConflict("staging", "container 0 has been restored or repaired");
+        cluster.startNode("node-0");
+        assertThat(readText("node-0")).isEqualTo("AB");
     }
 
     @Test

@@ -132,11 +132,8 @@ public final class HistoryBoundary {
      * @throws BucketBehindException if they would reuse offsets of the position's log under the same segment ids
      */
     static boolean isAccountedFor(ContainerStore store, TakeoverHint committed, long latestEpoch) {
-        List<EpochRecord> later = readFirstRecords(store).stream()
-                .filter(first -> first.getKey().epoch() > committed.epoch()
-                        && first.getKey().epoch() <= latestEpoch)
-                .toList();
-        if (later.isEmpty() || later.stream().anyMatch(first -> first.getAccountedLogEnd() == EpochRecord.ALL_SLOTS)) {
+        List<EpochRecord> later = readLaterFirstRecords(store, committed, latestEpoch);
+        if (later.isEmpty() || later.stream().anyMatch(HistoryBoundary::acceptsAnyLoss)) {
             return true;
         }
         EpochRecord next = later.getFirst();
@@ -145,16 +142,46 @@ public final class HistoryBoundary {
             return false;
         }
         long logEnd = committed.epoch() == parentEpoch ? next.getAccountedLogEnd() : 0;
-        if (logEnd < committed.logOffset()) {
+        // An epoch without a commit of its own still shows that the epochs before it had ended.
+        if (logEnd < committed.logOffset() || committed.epoch() > parentEpoch) {
             int bucket = EpochRecord.readIfIntact(store, committed.epoch())
                     .map(found -> found.snapshot().placement().logBuckets().getFirst())
                     .orElse(ChunkKey.HASHED);
             throw new BucketBehindException(
                     new LogKey(store.containerId(), committed.epoch(), logEnd, bucket),
-                    "the owner reported that all slots below %d were committed, but %s accounts only for those below %d"
-                            .formatted(committed.logOffset(), next.getKey(), logEnd));
+                    "the owner of epoch %d reported that all slots below %d were committed, but %s continues epoch %d below slot %d"
+                            .formatted(
+                                    committed.epoch(),
+                                    committed.logOffset(),
+                                    next.getKey(),
+                                    parentEpoch,
+                                    next.getAccountedLogEnd()));
         }
         return true;
+    }
+
+    /**
+     * Returns whether a restore, or a repair that gave up the end of the log, may lie between {@code committed} and {@code
+     * latestEpoch}. Such a container is safe to serve, but is not a complete copy of the one that reported the position.
+     */
+    public static boolean mayHaveDiscarded(ContainerStore store, TakeoverHint committed, long latestEpoch) {
+        if (Format.isSameHistory(committed.epoch(), latestEpoch)) {
+            return false;
+        }
+        List<EpochRecord> later = readLaterFirstRecords(store, committed, latestEpoch);
+        return later.isEmpty() || later.stream().anyMatch(HistoryBoundary::acceptsAnyLoss);
+    }
+
+    private static List<EpochRecord> readLaterFirstRecords(
+            ContainerStore store, TakeoverHint committed, long latestEpoch) {
+        return readFirstRecords(store).stream()
+                .filter(first -> first.getKey().epoch() > committed.epoch()
+                        && first.getKey().epoch() <= latestEpoch)
+                .toList();
+    }
+
+    private static boolean acceptsAnyLoss(EpochRecord first) {
+        return first.getAccountedLogEnd() == EpochRecord.ALL_SLOTS;
     }
 
     public long getFirstEpoch() {

@@ -189,6 +189,24 @@ class NewHistoryTest {
     }
 
     @Test
+    void repairedStaleCopyDoesNotServeAfterAnIdleEpoch() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("original");
+            TestCluster.Writer writer = writeSegment(cluster, owner);
+            Map<String, byte[]> copy = copyObjects(cluster);
+            cluster.append(owner, writer.newAppend(3, "lost;"));
+            Container idle = cluster.openContainer("idle");
+            TakeoverHint position = idle.getStatus().hint();
+            idle.close();
+            owner.close();
+            restoreObjects(cluster, copy);
+            var _ = startHistory(cluster, IdRenewal.NONE);
+
+            assertThat(startOpening(cluster, position).getStatus().state()).isEqualTo(ContainerStatus.State.DAMAGED);
+        });
+    }
+
+    @Test
     void terminalRecordFollowsAnEpochWhoseRecordIsLost() {
         runScenario(cluster -> {
             var _ = writeSegment(cluster, cluster.openContainer("original"));

@@ -12,6 +12,7 @@ import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.OwnerRecord;
 import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.recovery.HistoryBoundary;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.objectstore.ByteRange;
@@ -72,7 +73,7 @@ final class CopyCheck {
                 identity.clearCreationTimesMillis().clearEndpointHashes();
             } else if (!identity.getEndpointHashesList().contains(endpointHash)) {
                 // A snapshot of format 3 has no owner record that would expose it.
-                verifyContainers(view, BucketBehindException.class);
+                verifyContainers(view, /* mustBeComplete= */ false);
             }
         });
         restoredBuckets.forEach(context.directory()::acceptRestoredBucket);
@@ -212,11 +213,12 @@ final class CopyCheck {
         if (!hasStoppedGracefully(view)) {
             throw newCopyError("the cluster did not stop gracefully");
         }
-        verifyContainers(view, RuntimeException.class);
+        verifyContainers(view, /* mustBeComplete= */ true);
     }
 
-    /** Recovers each container against its committed position, and refuses the store for a failure of {@code refusedType}. */
-    private void verifyContainers(ClusterView view, Class<? extends RuntimeException> refusedType) {
+    /** Recovers each container against its committed position, and refuses a store that is behind. If {@code
+     * mustBeComplete}, it also refuses any damage, and a history that has given up commits. */
+    private void verifyContainers(ClusterView view, boolean mustBeComplete) {
         ObjectStore allBuckets = context.directory().openRetryingStore();
         var budget = new TakeoverBudget(RECOVERY_BUDGET_BYTES);
         List<Integer> containerIds = IntStream.range(0, view.assignment().getContainersCount())
@@ -236,9 +238,16 @@ final class CopyCheck {
                             Rereader.withBackoff(context.environment()));
                     TakeoverBudget.Account account = budget.openAccount(0);
                     try {
-                        new Takeover(containerStore, context.environment(), account).recoverReadOnly(hint);
+                        long epoch = new Takeover(containerStore, context.environment(), account)
+                                .recoverReadOnly(hint)
+                                .map(state -> state.journal().epoch())
+                                .orElse(0L);
+                        if (mustBeComplete && HistoryBoundary.mayHaveDiscarded(containerStore, hint, epoch)) {
+                            throw newCopyError("container " + containerId
+                                    + " has been restored or repaired since its last owner stopped");
+                        }
                     } catch (CorruptObjectException | FencedException failure) {
-                        if (refusedType.isInstance(failure)) {
+                        if (mustBeComplete || failure instanceof BucketBehindException) {
                             throw newCopyError(String.valueOf(failure.getMessage()));
                         }
                     } finally {
