@@ -38,6 +38,17 @@ Several consecutive lost records now suspend every segment, where the old repair
 
 ## Time
 
+The aim was 10 s for a container of 160 MB, and it was missed. These are single runs of the whole command against the emulator's S3 Standard profile, without the AOT cache, on
+32 cores with a load average of 35 to 100. Each row adds its damage to that of the rows above.
+
+| Damage | Version 0.2.0 | Now |
+|---|---:|---:|
+| None | 9 s | 7 s |
+| One corrupt block | 30 s | 15 s |
+| Half of a 40 MB chunk corrupt | 79 s | 18 s |
+| A missing chunk | 38 s | 30 s |
+
+A missing chunk alone took 23 s: 4 s for the JVM's start, 4 s for recovery and the metadata check, 10 s for the payloads and rereads, and 5 s for the rebuild.
 The check before the rebuild takes most of the time. It reads an absent object again for 4 s and a corrupt one for 1 s, and only the delays count.
 Each of about 14 attempts recovered the container again, or read the whole corrupt chunk. It now recovers after the first and the last attempt, and starts a reread at the part that failed.
 
@@ -52,6 +63,7 @@ Each of about 14 attempts recovered the container again, or read the whole corru
 - **Listing bytes in a retired bucket in lost+found.** The operator may empty that bucket after the repair, so they are copied.
 - **Listing unverified chunks in lost+found.** No check reads the chunks of a segment without a row, so a corrupt one was adopted and then failed its reads. Four of 20 simulated histories with several damaged objects showed it.
 - **Forgetting a truncation.** The start offset of a segment in lost+found came from an obsolete row that the repair did not keep, so the next repair listed truncated bytes. The entries now have it.
+- **Naming a log chunk by its copy.** A second repair that read another copy took the entry for a new one.
 
 ## Not built
 
