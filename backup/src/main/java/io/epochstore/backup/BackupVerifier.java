@@ -68,7 +68,7 @@ public final class BackupVerifier {
                         addProblem("the check of container " + containerId + " is incomplete: " + failure.getMessage());
                     }
                 });
-        if (problemCount.get() > 0 && !repository.readCatalog().backups().contains(backup)) {
+        if (problemCount.get() > 0 && !repository.readIntactCatalog().backups().contains(backup)) {
             throw new BackupFailedException("backup " + backup.backupId() + " was pruned during the check");
         }
         Progress.Totals totals = progress.getTotals();

@@ -1,5 +1,8 @@
 package io.epochstore.backup;
 
+import java.util.Map;
+import static java.util.Objects.requireNonNull;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -478,6 +481,22 @@ class BackupTest {
                     .isInstanceOf(BackupFailedException.class);
             assertThat(fixture.site.snapshotRepository().readCatalog().backups())
                     .isEmpty();
+        });
+    }
+
+    @Test
+    void backupIsRestorableAfterDamageToTheIdentityAndTheLastCatalog() {
+        runScenario(fixture -> {
+            fixture.appendChunks(1);
+            Backup first = fixture.cluster.createBackup();
+            fixture.cluster.createBackup();
+            Map<String, byte[]> objects = fixture.site.getObjects(TestSite.REPOSITORY);
+            requireNonNull(objects.get("repository/repository"))[20] ^= 1;
+            requireNonNull(objects.get("repository/catalog/V4"))[20] ^= 1;
+
+            assertThat(fixture.site.snapshotRepository().readIntactCatalog().backups()).containsExactly(first);
+            fixture.segment.verifyRestored(fixture.restoreBackup(first), first);
+            assertThatThrownBy(() -> fixture.pruneBackups()).isInstanceOf(CorruptObjectException.class);
         });
     }
 

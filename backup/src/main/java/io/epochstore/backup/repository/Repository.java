@@ -1,5 +1,7 @@
 package io.epochstore.backup.repository;
 
+import org.slf4j.LoggerFactory;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
@@ -42,6 +44,10 @@ import java.util.stream.Stream;
 /** The backups of one cluster, in one bucket or prefix. Thread-safe; methods that make a request block. */
 public final class Repository {
     private static final String IDENTITY_KEY = "repository";
+
+    /** Every operation needs the identity, and a restore cannot get it from the cluster. */
+    private static final String IDENTITY_COPY_KEY = "repository-copy";
+
     private static final String CATALOG_PREFIX = "catalog/V";
     private static final String MANIFEST_PREFIX = "manifests/";
     private static final String CHUNK_PREFIX = "chunks/";
@@ -85,10 +91,16 @@ public final class Repository {
 
     /** Opens the repository in {@code bucket}, which retries its requests, or returns empty if there is none. */
     public static Optional<Repository> open(ObjectStore bucket, Environment environment) {
-        return Rereader.withBackoff(environment)
-                .rereadOnFailure(
-                        () -> bucket.readBytes(IDENTITY_KEY, ByteRange.all()).map(Repository::decodeIdentity))
-                .map(identity -> new Repository(bucket, identity, environment));
+        Rereader rereader = Rereader.withBackoff(environment);
+        Function<String, Optional<Identity>> readIdentity = key ->
+                rereader.rereadOnFailure(() -> bucket.readBytes(key, ByteRange.all()).map(bytes -> decodeIdentity(key, bytes)));
+        Optional<Identity> identity;
+        try {
+            identity = readIdentity.apply(IDENTITY_KEY);
+        } catch (CorruptObjectException failure) {
+            identity = Optional.of(readIdentity.apply(IDENTITY_COPY_KEY).orElseThrow(() -> failure));
+        }
+        return identity.or(() -> readIdentity.apply(IDENTITY_COPY_KEY)).map(found -> new Repository(bucket, found, environment));
     }
 
     /**
@@ -110,15 +122,16 @@ public final class Repository {
                     bucket.getName(),
                     foreignKey.orElse(""));
             verifyBucket.run();
-            var body =
-                    new BinaryWriter().writeVarInt(expected.containerCount()).writeVarInt(expected.formatBucketCount());
-            createRecord(bucket, ObjectKind.BACKUP_REPOSITORY, expected.clusterId(), IDENTITY_KEY, body);
+            createIdentity(bucket, IDENTITY_KEY, expected);
             return Rereader.withBackoff(environment)
                     .rereadOnFailure(() -> open(bucket, environment)
                             .orElseThrow(() ->
                                     CorruptObjectException.forMissingObject(IDENTITY_KEY, "it was just created")));
         });
         repository.verifyCluster(cluster);
+        if (!bucket.exists(IDENTITY_COPY_KEY)) {
+            createIdentity(bucket, IDENTITY_COPY_KEY, expected);
+        }
         return repository;
     }
 
@@ -148,6 +161,18 @@ public final class Repository {
     public Catalog readCatalog() {
         int number = catalogs.findLatestNumber();
         return number == 0 ? Catalog.EMPTY : readCatalog(number).catalog();
+    }
+
+    /** Like {@link #readCatalog}, but passes over corrupt catalogs, for an operation that changes nothing. The result may lack the latest backups. */
+    public Catalog readIntactCatalog() {
+        for (int number = catalogs.findLatestNumber(); number > 0; number--) {
+            try {
+                return readCatalog(number).catalog();
+            } catch (CorruptObjectException failure) {
+                LoggerFactory.getLogger(Repository.class).warn("Using the previous catalog, which may lack the latest backup: {}", failure.getMessage());
+            }
+        }
+        return Catalog.EMPTY;
     }
 
     /**
@@ -281,9 +306,14 @@ public final class Repository {
         bucket.create(key, Unpooled.wrappedBuffer(Envelope.encode(kind, clusterId, key, body.toByteArray())));
     }
 
-    private static Identity decodeIdentity(byte[] bytes) {
-        UUID clusterId = Envelope.parse(IDENTITY_KEY, bytes).clusterId();
-        BinaryReader body = Envelope.decode(ObjectKind.BACKUP_REPOSITORY, clusterId, IDENTITY_KEY, bytes);
+    private static void createIdentity(ObjectStore bucket, String key, Identity identity) {
+        var body = new BinaryWriter().writeVarInt(identity.containerCount()).writeVarInt(identity.formatBucketCount());
+        createRecord(bucket, ObjectKind.BACKUP_REPOSITORY, identity.clusterId(), key, body);
+    }
+
+    private static Identity decodeIdentity(String key, byte[] bytes) {
+        UUID clusterId = Envelope.parse(key, bytes).clusterId();
+        BinaryReader body = Envelope.decode(ObjectKind.BACKUP_REPOSITORY, clusterId, key, bytes);
         var identity = new Identity(clusterId, body.readVarInt(), body.readVarInt());
         var _ = TaggedFields.readFrom(body);
         return identity;

@@ -154,7 +154,7 @@ public final class BackupCommands {
             }
             List<Backup> backups = selection.isGiven()
                     ? List.of(selection.selectBackup(repository))
-                    : repository.readCatalog().backups();
+                    : repository.readIntactCatalog().backups();
             Repository.Identity identity = repository.getIdentity();
             printer.printResult(
                     Map.of(

@@ -27,7 +27,7 @@ final class BackupSelection {
     /** Returns the backup that the option names, or else {@code defaultId}, or else the latest one. */
     Backup selectBackup(Repository repository, Optional<Long> defaultId) {
         Optional<Long> selectedId = Optional.ofNullable(backupId).or(() -> defaultId);
-        return repository.readCatalog().backups().reversed().stream()
+        return repository.readIntactCatalog().backups().reversed().stream()
                 .filter(backup -> backup.backupId() == selectedId.orElse(backup.backupId()))
                 .findFirst()
                 .orElseThrow(() -> new CommandFailedException(
