@@ -52,8 +52,11 @@ Wrong guesses:
 
 ## Restore
 
-The containers are reserved before the cluster record exists, and committed after the last copy. That needs no new check in nodes. A second restore that was paused before its reservation could
+The containers are reserved before the cluster record exists, and committed after the last copy. A second restore that was paused before its reservation could
 end the history of a cluster that already serves, so it continues whatever state it finds there.
+
+The reservation alone was a wrong guess. An independent model tester killed a restore, and followed the advice of the takeover's error to run `repair`. That took the uncopied chunks for lost, committed the
+containers with the original's ids, and the restore then skipped them. No node or tool now opens the store between two markers.
 
 A restore pauses retention. An operator who restores after a wrong policy would otherwise lose the same bytes within seconds.
 

@@ -1,5 +1,7 @@
 package io.epochstore.backup;
 
+import io.epochstore.core.format.layout.RestoreMarkers;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -51,8 +53,8 @@ import java.util.stream.Stream;
  * Turns empty buckets into a cluster with the content of a backup. Every container starts a new history. One task uses it;
  * methods block.
  *
- * <p>The containers are reserved before the cluster record exists, and each is committed after all chunks are copied. A node
- * therefore serves none that is incomplete. An interrupted restore is continued by another, which changes no committed container.
+ * <p>No node or tool opens the store until the last container is committed. The containers are also reserved before the cluster
+ * record exists, and committed only after all chunks are copied. An interrupted restore is continued by another, which changes no committed container.
  */
 public final class ClusterRestore {
     /** The pin of a promoted cluster on all inherited keys, which the backups of its repository still reference. */
@@ -127,6 +129,10 @@ public final class ClusterRestore {
         }
         prepare.run();
         claimTarget(backup);
+        var markers = new RestoreMarkers(retryingBuckets.getFirst());
+        if (!retryingBuckets.getFirst().exists(ClusterRecord.KEY)) {
+            markers.markStarted();
+        }
         var buckets = new MonitoredBuckets(cluster, target.formatBuckets(), target.connector(), environment);
         buckets.loadRecord();
         ObjectStore objects = buckets.openRetryingStore();
@@ -143,6 +149,10 @@ public final class ClusterRestore {
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
+        if (pending.isEmpty() && markers.isUnfinished()) {
+            markers.markFinished();
+            return new Result(backup, List.of());
+        }
         if (pending.isEmpty()) {
             throw new BackupFailedException(
                     "the restore of backup %s into %s is already complete; another restore needs empty buckets"
@@ -166,7 +176,9 @@ public final class ClusterRestore {
                                 : version.scanChunks(),
                         objects,
                         buckets.getRecord()));
-        return new Result(backup, mapContainers(pending, container -> commitContainer(container, inPlace)));
+        List<HistoryReport> reports = mapContainers(pending, container -> commitContainer(container, inPlace));
+        markers.markFinished();
+        return new Result(backup, reports);
     }
 
     private void verifyEmptyBuckets(boolean inPlace) {

@@ -46,7 +46,7 @@ public final class SegmentRestore {
     private final UUID importId;
 
     /** The restored segment. */
-    public record Result(String name, long segmentId, long startOffset, long length) {}
+    public record Result(String name, long segmentId, long startOffset, long length, boolean alreadyRestored) {}
 
     /** The bytes of one append. */
     private record Part(ExtentRow extent, long offset, int length) {}
@@ -74,11 +74,22 @@ public final class SegmentRestore {
                 .toByteArray());
     }
 
+    /** Throws if {@code name} belongs to a segment that this restore did not create. Changes nothing. Blocks. */
+    public void verifyName(String name) {
+        if (target.findLength(name).isPresent()) {
+            var _ = beginImport(name);
+        }
+    }
+
     /** Restores the segment as {@code name}. Blocks. A failure leaves a prefix of its bytes. */
     public Result restoreSegment(String name) {
-        long segmentId = target.beginImport(name, segment.startOffset(), importId.getLeastSignificantBits());
-        // An empty batch fails if an earlier attempt has finished.
-        target.importMetadata(segmentId, Metadata.NONE);
+        long segmentId = beginImport(name);
+        if (!target.isImportOpen(segmentId)) {
+            if (target.findLength(name).orElse(0) < segment.length()) {
+                throw new BackupFailedException("the retention of segment '" + name + "' was set before its restore had finished; delete it, and run the command again");
+            }
+            return new Result(name, segmentId, segment.startOffset(), segment.length(), /* alreadyRestored= */ true);
+        }
         SegmentTarget.Writer writer = target.openWriter(segmentId, importId);
         scanParts().skip(writer.getAppliedCount()).forEach(part -> progress.addPlanned(part.length()));
         appendParts(scanParts().skip(writer.getAppliedCount()), writer);
@@ -86,7 +97,11 @@ public final class SegmentRestore {
         importAttributes(segmentId);
         target.finishImport(segmentId, segment.state() == SegmentRow.State.SEALED, segment.retention());
         writer.remove();
-        return new Result(name, segmentId, segment.startOffset(), segment.length());
+        return new Result(name, segmentId, segment.startOffset(), segment.length(), /* alreadyRestored= */ false);
+    }
+
+    private long beginImport(String name) {
+        return target.beginImport(name, segment.startOffset(), importId.getLeastSignificantBits());
     }
 
     private Stream<ExtentRow> scanExtents() {

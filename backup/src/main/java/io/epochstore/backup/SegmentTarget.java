@@ -1,5 +1,7 @@
 package io.epochstore.backup;
 
+import java.util.OptionalLong;
+
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentImports;
 import java.util.UUID;
@@ -8,6 +10,12 @@ import java.util.UUID;
 public interface SegmentTarget {
     /** Returns the id of the new segment, or of the one that {@code creationToken} has created. Throws if the name has another. */
     long beginImport(String name, long startOffset, long creationToken);
+
+    /** Returns the length of the segment {@code name}, if it exists. */
+    OptionalLong findLength(String name);
+
+    /** Returns false once the segment's retention policy has been set. */
+    boolean isImportOpen(long segmentId);
 
     /** See {@link SegmentImports#importMetadata}. */
     void importMetadata(long segmentId, SegmentImports.Metadata metadata);

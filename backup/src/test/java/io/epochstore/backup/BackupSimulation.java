@@ -266,18 +266,8 @@ public final class BackupSimulation {
             return;
         }
         SegmentRow row = choices.drawElement(rows);
-        try {
-            for (int attemptCount = 0;
-                    tryCommand("restore", host -> source.restoreSegment(host, backup, containerId, row.name(), "copy"))
-                            .isEmpty();
-                    attemptCount++) {
-                require(
-                        attemptCount < MAX_RESTORE_ATTEMPTS,
-                        "RestoreCompletes: none of " + attemptCount + " attempts for a segment did");
-            }
-        } catch (ContainerException refusal) {
-            // The previous attempt was killed after its last change.
-            require(refusal.getCode() == ErrorCode.SEGMENT_EXISTS, "RestoreCompletes: " + refusal.getMessage());
+        for (int attemptCount = 0; tryCommand("restore", host -> source.restoreSegment(host, backup, containerId, row.name(), "copy")).isEmpty(); attemptCount++) {
+            require(attemptCount < MAX_RESTORE_ATTEMPTS, "RestoreCompletes: none of " + attemptCount + " attempts for a segment did");
         }
         Iterables.find(segments, segment -> segment.getName().equals(row.name()))
                 .verifyRestored(source, backup, "copy");

@@ -242,7 +242,7 @@ class BackupTest {
     }
 
     @Test
-    void unfinishedRestoreServesNothingAndRefusesAnotherBackup() {
+    void unfinishedRestoreCannotBeOpenedAndRefusesAnotherBackup() {
         runScenario(fixture -> {
             fixture.appendChunks(3);
             Backup first = fixture.cluster.createBackup();
@@ -252,13 +252,10 @@ class BackupTest {
                     : new StoreFault.None());
             assertThatThrownBy(() -> fixture.restoreBackup(first)).isInstanceOf(ObjectStoreException.class);
             fixture.site.store.setFaultInjector(_ -> new StoreFault.None());
-            var early = new TestCluster(fixture.site, List.of("target"));
 
-            assertThatThrownBy(() -> early.callOwner(CONTAINER_ID, owner -> owner.listSegments("", "", 1)))
-                    .isInstanceOf(ContainerException.class);
+            assertThatThrownBy(() -> new TestCluster(fixture.site, List.of("target"))).hasMessageContaining("run the same 'epochstore restore' again");
             assertThatThrownBy(() -> fixture.restoreBackup(second)).hasMessageContaining("a restore of another backup");
 
-            early.killOwners();
             fixture.segment.verifyRestored(fixture.restoreBackup(first), first);
         });
     }
@@ -354,7 +351,7 @@ class BackupTest {
             fixture.site.runCommand(
                     "restore", host -> fixture.cluster.restoreSegment(host, backup, CONTAINER_ID, "truck", "copy"));
 
-            for (String name : List.of("truck", "empty", "copy")) {
+            for (String name : List.of("truck", "empty")) {
                 assertThatThrownBy(() -> fixture.site.runCommand(
                                 "restore",
                                 host -> fixture.cluster.restoreSegment(host, backup, CONTAINER_ID, "truck", name)))
@@ -363,6 +360,7 @@ class BackupTest {
                                 refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.SEGMENT_EXISTS));
             }
 
+            assertThat(fixture.site.runCommand("restore", host -> fixture.cluster.restoreSegment(host, backup, CONTAINER_ID, "truck", "copy")).alreadyRestored()).isTrue();
             empty.appendBytes(1);
             fixture.segment.verifyRestored(fixture.cluster, backup, "copy");
         });

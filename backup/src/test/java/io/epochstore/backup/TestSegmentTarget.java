@@ -1,5 +1,10 @@
 package io.epochstore.backup;
 
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.SegmentInfo;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.RetentionPolicy;
@@ -20,6 +25,22 @@ record TestSegmentTarget(TestCluster cluster, Scheduler scheduler, int container
         return callOwner(
                         owner -> owner.getImports().beginImport(name, startOffset, creationToken, OptionalLong.empty()))
                 .segmentId();
+    }
+
+    @Override
+    public OptionalLong findLength(String name) {
+        return callOwner(owner -> owner.listSegments(name, "", 1)).stream().filter(info -> info.name().equals(name)).mapToLong(SegmentInfo::length).findFirst();
+    }
+
+    @Override
+    public boolean isImportOpen(long segmentId) {
+        try {
+            importMetadata(segmentId, SegmentImports.Metadata.NONE);
+            return true;
+        } catch (ContainerException refusal) {
+            assertThat(refusal.getCode()).isEqualTo(ErrorCode.SEGMENT_EXISTS);
+            return false;
+        }
     }
 
     @Override

@@ -36,6 +36,7 @@ class BackupEndToEndTest {
             String repository = "--repository=" + root.appendPrefix("backups/");
             runCommand(0, "bucket", "add", "--log", root.appendPrefix("log/").toString(), store);
             runCommand(0, "bucket", "add", root.appendPrefix("added/").toString(), store);
+            runCommand(0, "segment", "create", "taken", server);
             runCommand(0, "segment", "create", "truck", server);
             runCommand(0, "segment", "append", "truck", input, server);
 
@@ -65,13 +66,15 @@ class BackupEndToEndTest {
             assertThat(runCommand(0, "backup", "prune", "--keep-last=1", repository))
                     .contains("[1]");
             runCommand(ExitCodes.NOT_FOUND, "backup", "verify", "--backup=1", repository);
-            assertThat(runCommand(0, "backup", "verify", repository, store)).contains("1 segments with 18.0 MB");
-            assertThat(runCommand(0, "backup", "list", repository, "--segments"))
+            assertThat(runCommand(0, "backup", "verify", repository, store)).contains("2 segments with 18.0 MB");
+            assertThat(runCommand(0, "backup", "list", repository, "--segments=tr"))
                     .isEqualToIgnoringNewLines("truck\t5\t18000000");
 
             runCommand(ExitCodes.NOT_FOUND, "restore", repository, "--segment=absent", server);
             runCommand(0, "restore", repository, "--segment=truck", "--as=copy", server);
-            runCommand(ExitCodes.CONFLICT, "restore", repository, "--segment=truck", "--as=copy", server);
+            assertThat(runCommand(0, "restore", repository, "--segment=truck", "--as=copy", server)).startsWith("An earlier run");
+            runCommand(ExitCodes.CONFLICT, "restore", repository, "--segment=truck", "--segment=taken", server);
+            runCommand(ExitCodes.NOT_FOUND, "segment", "info", "truck", server);
             long copyId = cluster.client().getSegmentInfo("copy").join().segmentId();
             assertThat(cluster.client().read(copyId, 5, 3 * bytes.length).join().toByteArray())
                     .isEqualTo(Bytes.concat(Arrays.copyOfRange(bytes, 5, bytes.length), bytes));

@@ -1,5 +1,10 @@
 package io.epochstore.cli.backup;
 
+import io.epochstore.client.RequestRefusedException;
+import io.epochstore.protocol.v1.ErrorReason;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletionException;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.backup.SegmentTarget;
@@ -16,6 +21,27 @@ record ConnectedSegmentTarget(EpochstoreClient client) implements SegmentTarget 
     @Override
     public long beginImport(String name, long startOffset, long creationToken) {
         return client.getAdmin().beginImport(name, startOffset, creationToken).join();
+    }
+
+    @Override
+    public OptionalLong findLength(String name) {
+        try {
+            return OptionalLong.of(client.getSegmentInfo(name).join().length());
+        } catch (CompletionException failure) {
+            throwUnlessRefused(failure, ErrorReason.SEGMENT_NOT_FOUND);
+            return OptionalLong.empty();
+        }
+    }
+
+    @Override
+    public boolean isImportOpen(long segmentId) {
+        try {
+            importMetadata(segmentId, SegmentImports.Metadata.NONE);
+            return true;
+        } catch (CompletionException failure) {
+            throwUnlessRefused(failure, ErrorReason.SEGMENT_EXISTS);
+            return false;
+        }
     }
 
     @Override
@@ -74,5 +100,11 @@ record ConnectedSegmentTarget(EpochstoreClient client) implements SegmentTarget 
                         segmentId,
                         new io.epochstore.client.RetentionPolicy(retention.maxAgeMillis(), retention.maxSizeBytes()))
                 .join();
+    }
+
+    private static void throwUnlessRefused(CompletionException failure, ErrorReason reason) {
+        if (!(failure.getCause() instanceof RequestRefusedException refusal && refusal.getReason() == reason)) {
+            throw failure;
+        }
     }
 }

@@ -1,5 +1,8 @@
 package io.epochstore.cli.backup;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.backup.SegmentRestore;
@@ -60,30 +63,21 @@ final class SegmentRestoreOptions {
                 .toList();
         try (EpochstoreClient client = connection.connectClient();
                 var _ = copy.startReporter()) {
+            Map<String, SegmentRestore> restores = new LinkedHashMap<>();
             for (Source source : sources) {
-                SegmentRow segment = keepAll
-                        ? source.segment().toBuilder()
-                                .replaceRetention(RetentionPolicy.KEEP_ALL)
-                                .build()
-                        : source.segment();
-                SegmentRestore.Result result = new SegmentRestore(
-                                backup,
-                                source.version(),
-                                segment,
-                                new ConnectedSegmentTarget(client),
-                                repository.getEnvironment().scheduler(),
-                                copy.getProgress())
-                        .restoreSegment(Objects.requireNonNullElse(newName, segment.name()));
+                SegmentRow segment = keepAll ? source.segment().toBuilder().replaceRetention(RetentionPolicy.KEEP_ALL).build() : source.segment();
+                restores.put(
+                        Objects.requireNonNullElse(newName, segment.name()),
+                        new SegmentRestore(backup, source.version(), segment, new ConnectedSegmentTarget(client), repository.getEnvironment().scheduler(), copy.getProgress()));
+            }
+            restores.forEach((name, restore) -> restore.verifyName(name));
+            restores.forEach((name, restore) -> {
+                SegmentRestore.Result result = restore.restoreSegment(name);
                 printer.printResult(
                         result,
-                        "Restored segment %s from backup %s, with id %s and the offsets %s to %s"
-                                .formatted(
-                                        result.name(),
-                                        backup.backupId(),
-                                        result.segmentId(),
-                                        result.startOffset(),
-                                        result.length()));
-            }
+                        "%s segment %s from backup %s, with id %s and the offsets %s to %s"
+                                .formatted(result.alreadyRestored() ? "An earlier run has restored" : "Restored", name, backup.backupId(), result.segmentId(), result.startOffset(), result.length()));
+            });
         }
     }
 

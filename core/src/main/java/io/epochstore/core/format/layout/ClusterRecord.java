@@ -44,10 +44,11 @@ public record ClusterRecord(UUID clusterId, int containerCount, List<String> buc
         checkArgument(
                 buckets.size() == bucketNames.size(), "%s buckets have %s names", buckets.size(), bucketNames.size());
         var proposal = new ClusterRecord(new UUID(random.nextLong(), random.nextLong()), containerCount, bucketNames);
+        new RestoreMarkers(buckets.getFirst()).verifyFinished();
         return proposal.formatBuckets(buckets);
     }
 
-    /** Like {@link #format}, but proposes this record. Returns the stored one, which differs if the buckets were formatted. */
+    /** Like {@link #format}, but proposes this record, and accepts an unfinished restore. Returns the stored one, which differs if the buckets were formatted. */
     public ClusterRecord formatBuckets(List<? extends ObjectStore> buckets) {
         return new ClusterBuckets(buckets, Rereader.NONE).format(this);
     }
@@ -58,7 +59,7 @@ public record ClusterRecord(UUID clusterId, int containerCount, List<String> buc
      * @throws IncompatibleStoreException unless {@code buckets} are exactly the buckets of one cluster, in order
      */
     public static ClusterRecord load(List<? extends ObjectStore> buckets, Rereader rereader) {
-        return new ClusterBuckets(buckets, rereader).load();
+        return verifyRestoreFinished(new ClusterBuckets(buckets, rereader).load(), buckets, rereader);
     }
 
     /** Like {@link #load(List, Rereader)}, without rereads. */
@@ -76,6 +77,15 @@ public record ClusterRecord(UUID clusterId, int containerCount, List<String> buc
      * serves, so the buckets are checked in parallel.
      */
     public static ClusterRecord loadAndVerify(List<? extends ObjectStore> buckets, Environment environment) {
-        return new ClusterBuckets(buckets, Rereader.withBackoff(environment)).loadAndVerify(environment.scheduler());
+        Rereader rereader = Rereader.withBackoff(environment);
+        return verifyRestoreFinished(new ClusterBuckets(buckets, rereader).loadAndVerify(environment.scheduler()), buckets, rereader);
+    }
+
+    /** The marker precedes the record, so it must be read after it. */
+    private static ClusterRecord verifyRestoreFinished(ClusterRecord loaded, List<? extends ObjectStore> buckets, Rereader rereader) {
+        return rereader.rereadOnFailure(() -> {
+            new RestoreMarkers(buckets.getFirst()).verifyFinished();
+            return loaded;
+        });
     }
 }
