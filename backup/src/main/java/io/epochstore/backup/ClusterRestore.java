@@ -1,7 +1,5 @@
 package io.epochstore.backup;
 
-import io.epochstore.core.format.layout.RestoreMarkers;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -23,6 +21,7 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.KeyListing;
 import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.layout.RestoreMarkers;
 import io.epochstore.core.format.layout.RetentionPause;
 import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.core.format.metadata.GarbageRow;

@@ -86,7 +86,8 @@ public final class SegmentRestore {
         long segmentId = beginImport(name);
         if (!target.isImportOpen(segmentId)) {
             if (target.findLength(name).orElse(0) < segment.length()) {
-                throw new BackupFailedException("the retention of segment '" + name + "' was set before its restore had finished; delete it, and run the command again");
+                throw new BackupFailedException("the retention of segment '" + name
+                        + "' was set before its restore had finished; delete it, and run the command again");
             }
             return new Result(name, segmentId, segment.startOffset(), segment.length(), /* alreadyRestored= */ true);
         }

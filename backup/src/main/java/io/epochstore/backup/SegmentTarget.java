@@ -1,9 +1,8 @@
 package io.epochstore.backup;
 
-import java.util.OptionalLong;
-
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentImports;
+import java.util.OptionalLong;
 import java.util.UUID;
 
 /** The running cluster into which single segments are restored. Methods block, and retry through takeovers. */

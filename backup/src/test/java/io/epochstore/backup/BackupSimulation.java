@@ -11,8 +11,6 @@ import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Catalog;
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.core.api.Container;
-import io.epochstore.core.api.ContainerException;
-import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Pin;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -266,8 +264,13 @@ public final class BackupSimulation {
             return;
         }
         SegmentRow row = choices.drawElement(rows);
-        for (int attemptCount = 0; tryCommand("restore", host -> source.restoreSegment(host, backup, containerId, row.name(), "copy")).isEmpty(); attemptCount++) {
-            require(attemptCount < MAX_RESTORE_ATTEMPTS, "RestoreCompletes: none of " + attemptCount + " attempts for a segment did");
+        for (int attemptCount = 0;
+                tryCommand("restore", host -> source.restoreSegment(host, backup, containerId, row.name(), "copy"))
+                        .isEmpty();
+                attemptCount++) {
+            require(
+                    attemptCount < MAX_RESTORE_ATTEMPTS,
+                    "RestoreCompletes: none of " + attemptCount + " attempts for a segment did");
         }
         Iterables.find(segments, segment -> segment.getName().equals(row.name()))
                 .verifyRestored(source, backup, "copy");

@@ -1,8 +1,6 @@
 package io.epochstore.backup;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -253,7 +252,8 @@ class BackupTest {
             assertThatThrownBy(() -> fixture.restoreBackup(first)).isInstanceOf(ObjectStoreException.class);
             fixture.site.store.setFaultInjector(_ -> new StoreFault.None());
 
-            assertThatThrownBy(() -> new TestCluster(fixture.site, List.of("target"))).hasMessageContaining("run the same 'epochstore restore' again");
+            assertThatThrownBy(() -> new TestCluster(fixture.site, List.of("target")))
+                    .hasMessageContaining("run the same 'epochstore restore' again");
             assertThatThrownBy(() -> fixture.restoreBackup(second)).hasMessageContaining("a restore of another backup");
 
             fixture.segment.verifyRestored(fixture.restoreBackup(first), first);
@@ -360,7 +360,12 @@ class BackupTest {
                                 refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.SEGMENT_EXISTS));
             }
 
-            assertThat(fixture.site.runCommand("restore", host -> fixture.cluster.restoreSegment(host, backup, CONTAINER_ID, "truck", "copy")).alreadyRestored()).isTrue();
+            assertThat(fixture.site
+                            .runCommand(
+                                    "restore",
+                                    host -> fixture.cluster.restoreSegment(host, backup, CONTAINER_ID, "truck", "copy"))
+                            .alreadyRestored())
+                    .isTrue();
             empty.appendBytes(1);
             fixture.segment.verifyRestored(fixture.cluster, backup, "copy");
         });
@@ -492,7 +497,8 @@ class BackupTest {
             requireNonNull(objects.get("repository/repository"))[20] ^= 1;
             requireNonNull(objects.get("repository/catalog/V4"))[20] ^= 1;
 
-            assertThat(fixture.site.snapshotRepository().readIntactCatalog().backups()).containsExactly(first);
+            assertThat(fixture.site.snapshotRepository().readIntactCatalog().backups())
+                    .containsExactly(first);
             fixture.segment.verifyRestored(fixture.restoreBackup(first), first);
             assertThatThrownBy(() -> fixture.pruneBackups()).isInstanceOf(CorruptObjectException.class);
         });

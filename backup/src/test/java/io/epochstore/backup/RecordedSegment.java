@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -48,14 +49,27 @@ final class RecordedSegment {
         this.containerId = containerId;
         this.name = name;
         requestedCreateMillis = site.simulation.getTimeMillis();
-        segmentId = cluster.callOwner(containerId, owner -> owner.createSegment(name, RetentionPolicy.KEEP_ALL, 1))
-                .segmentId();
+        segmentId = createSegment(0);
         createMillis = site.simulation.getTimeMillis();
         generation = cluster.callOwner(
                         containerId, owner -> owner.openWriters(List.of(new WriterKey(segmentId, WRITER_ID)), 1))
                 .getFirst()
                 .getOrThrow()
                 .generation();
+    }
+
+    /** States a version, as the Java client does. A delayed attempt could otherwise create the name again after its deletion. */
+    private long createSegment(long expectedVersion) {
+        try {
+            return cluster.callOwner(
+                            containerId,
+                            owner -> owner.createSegment(
+                                    name, RetentionPolicy.KEEP_ALL, 1, OptionalLong.of(expectedVersion)))
+                    .segmentId();
+        } catch (ContainerException refusal) {
+            assertThat(refusal.getCode()).isEqualTo(ErrorCode.VERSION_MISMATCH);
+            return createSegment(refusal.getOffset());
+        }
     }
 
     String getName() {

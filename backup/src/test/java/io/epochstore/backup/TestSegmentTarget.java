@@ -1,14 +1,14 @@
 package io.epochstore.backup;
 
-import io.epochstore.core.api.ContainerException;
-import io.epochstore.core.api.ErrorCode;
-import io.epochstore.core.api.SegmentInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentImports;
+import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.runtime.Scheduler;
 import java.io.Writer;
@@ -29,7 +29,10 @@ record TestSegmentTarget(TestCluster cluster, Scheduler scheduler, int container
 
     @Override
     public OptionalLong findLength(String name) {
-        return callOwner(owner -> owner.listSegments(name, "", 1)).stream().filter(info -> info.name().equals(name)).mapToLong(SegmentInfo::length).findFirst();
+        return callOwner(owner -> owner.listSegments(name, "", 1)).stream()
+                .filter(info -> info.name().equals(name))
+                .mapToLong(SegmentInfo::length)
+                .findFirst();
     }
 
     @Override

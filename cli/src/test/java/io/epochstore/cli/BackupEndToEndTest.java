@@ -72,7 +72,8 @@ class BackupEndToEndTest {
 
             runCommand(ExitCodes.NOT_FOUND, "restore", repository, "--segment=absent", server);
             runCommand(0, "restore", repository, "--segment=truck", "--as=copy", server);
-            assertThat(runCommand(0, "restore", repository, "--segment=truck", "--as=copy", server)).startsWith("An earlier run");
+            assertThat(runCommand(0, "restore", repository, "--segment=truck", "--as=copy", server))
+                    .startsWith("An earlier run");
             runCommand(ExitCodes.CONFLICT, "restore", repository, "--segment=truck", "--segment=taken", server);
             runCommand(ExitCodes.NOT_FOUND, "segment", "info", "truck", server);
             long copyId = cluster.client().getSegmentInfo("copy").join().segmentId();

@@ -1,7 +1,5 @@
 package io.epochstore.backup.repository;
 
-import org.slf4j.LoggerFactory;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
@@ -40,6 +38,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** The backups of one cluster, in one bucket or prefix. Thread-safe; methods that make a request block. */
 public final class Repository {
@@ -92,15 +91,16 @@ public final class Repository {
     /** Opens the repository in {@code bucket}, which retries its requests, or returns empty if there is none. */
     public static Optional<Repository> open(ObjectStore bucket, Environment environment) {
         Rereader rereader = Rereader.withBackoff(environment);
-        Function<String, Optional<Identity>> readIdentity = key ->
-                rereader.rereadOnFailure(() -> bucket.readBytes(key, ByteRange.all()).map(bytes -> decodeIdentity(key, bytes)));
+        Function<String, Optional<Identity>> readIdentity = key -> rereader.rereadOnFailure(
+                () -> bucket.readBytes(key, ByteRange.all()).map(bytes -> decodeIdentity(key, bytes)));
         Optional<Identity> identity;
         try {
             identity = readIdentity.apply(IDENTITY_KEY);
         } catch (CorruptObjectException failure) {
             identity = Optional.of(readIdentity.apply(IDENTITY_COPY_KEY).orElseThrow(() -> failure));
         }
-        return identity.or(() -> readIdentity.apply(IDENTITY_COPY_KEY)).map(found -> new Repository(bucket, found, environment));
+        return identity.or(() -> readIdentity.apply(IDENTITY_COPY_KEY))
+                .map(found -> new Repository(bucket, found, environment));
     }
 
     /**
@@ -169,7 +169,8 @@ public final class Repository {
             try {
                 return readCatalog(number).catalog();
             } catch (CorruptObjectException failure) {
-                LoggerFactory.getLogger(Repository.class).warn("Using the previous catalog, which may lack the latest backup: {}", failure.getMessage());
+                LoggerFactory.getLogger(Repository.class)
+                        .warn("Using the previous catalog, which may lack the latest backup: {}", failure.getMessage());
             }
         }
         return Catalog.EMPTY;

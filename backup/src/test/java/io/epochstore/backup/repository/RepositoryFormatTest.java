@@ -68,7 +68,8 @@ class RepositoryFormatTest {
                             "chunks/G2/b0/c7/E3/pack/O6",
                             "chunks/G2/damaged/b4/c7/E3/pack/O7.b4",
                             "manifests/A1/c7",
-                            "repository", "repository-copy");
+                            "repository",
+                            "repository-copy");
         });
     }
 

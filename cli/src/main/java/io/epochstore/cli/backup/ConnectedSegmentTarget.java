@@ -1,20 +1,19 @@
 package io.epochstore.cli.backup;
 
-import io.epochstore.client.RequestRefusedException;
-import io.epochstore.protocol.v1.ErrorReason;
-import java.util.OptionalLong;
-import java.util.concurrent.CompletionException;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.backup.SegmentTarget;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentImports;
+import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ImportMetadataRequest;
 import java.io.Writer;
+import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 
 /** Restores segments through the Java client. */
 record ConnectedSegmentTarget(EpochstoreClient client) implements SegmentTarget {

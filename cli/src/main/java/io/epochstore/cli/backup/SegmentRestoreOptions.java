@@ -1,8 +1,5 @@
 package io.epochstore.cli.backup;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.backup.SegmentRestore;
@@ -18,7 +15,9 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.protocol.Routing;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -65,10 +64,20 @@ final class SegmentRestoreOptions {
                 var _ = copy.startReporter()) {
             Map<String, SegmentRestore> restores = new LinkedHashMap<>();
             for (Source source : sources) {
-                SegmentRow segment = keepAll ? source.segment().toBuilder().replaceRetention(RetentionPolicy.KEEP_ALL).build() : source.segment();
+                SegmentRow segment = keepAll
+                        ? source.segment().toBuilder()
+                                .replaceRetention(RetentionPolicy.KEEP_ALL)
+                                .build()
+                        : source.segment();
                 restores.put(
                         Objects.requireNonNullElse(newName, segment.name()),
-                        new SegmentRestore(backup, source.version(), segment, new ConnectedSegmentTarget(client), repository.getEnvironment().scheduler(), copy.getProgress()));
+                        new SegmentRestore(
+                                backup,
+                                source.version(),
+                                segment,
+                                new ConnectedSegmentTarget(client),
+                                repository.getEnvironment().scheduler(),
+                                copy.getProgress()));
             }
             restores.forEach((name, restore) -> restore.verifyName(name));
             restores.forEach((name, restore) -> {
@@ -76,7 +85,13 @@ final class SegmentRestoreOptions {
                 printer.printResult(
                         result,
                         "%s segment %s from backup %s, with id %s and the offsets %s to %s"
-                                .formatted(result.alreadyRestored() ? "An earlier run has restored" : "Restored", name, backup.backupId(), result.segmentId(), result.startOffset(), result.length()));
+                                .formatted(
+                                        result.alreadyRestored() ? "An earlier run has restored" : "Restored",
+                                        name,
+                                        backup.backupId(),
+                                        result.segmentId(),
+                                        result.startOffset(),
+                                        result.length()));
             });
         }
     }

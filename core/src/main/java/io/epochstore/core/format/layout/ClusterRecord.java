@@ -78,11 +78,13 @@ public record ClusterRecord(UUID clusterId, int containerCount, List<String> buc
      */
     public static ClusterRecord loadAndVerify(List<? extends ObjectStore> buckets, Environment environment) {
         Rereader rereader = Rereader.withBackoff(environment);
-        return verifyRestoreFinished(new ClusterBuckets(buckets, rereader).loadAndVerify(environment.scheduler()), buckets, rereader);
+        return verifyRestoreFinished(
+                new ClusterBuckets(buckets, rereader).loadAndVerify(environment.scheduler()), buckets, rereader);
     }
 
     /** The marker precedes the record, so it must be read after it. */
-    private static ClusterRecord verifyRestoreFinished(ClusterRecord loaded, List<? extends ObjectStore> buckets, Rereader rereader) {
+    private static ClusterRecord verifyRestoreFinished(
+            ClusterRecord loaded, List<? extends ObjectStore> buckets, Rereader rereader) {
         return rereader.rereadOnFailure(() -> {
             new RestoreMarkers(buckets.getFirst()).verifyFinished();
             return loaded;

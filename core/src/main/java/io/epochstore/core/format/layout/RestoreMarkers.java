@@ -31,8 +31,8 @@ public record RestoreMarkers(ObjectStore firstBucket) {
 
     void verifyFinished() {
         if (isUnfinished()) {
-            throw new IncompatibleStoreException(
-                    "the restore into " + firstBucket.getName() + " has not finished; unless it still runs, run the same 'epochstore restore' again");
+            throw new IncompatibleStoreException("the restore into " + firstBucket.getName()
+                    + " has not finished; unless it still runs, run the same 'epochstore restore' again");
         }
     }
 
