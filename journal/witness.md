@@ -66,10 +66,8 @@ A client that saw a lost commit is the last party that knows of it. Receipts cos
 | What a receipt above the end does | It fails that client's requests | Marking the container `DAMAGED`, as designed. Later epochs have then already reused the offsets, and no repair undoes that. It also needs a MAC, or any reader could stop a container, and after a rollback the key of that MAC is gone with the epoch record |
 | How unary calls and reads carry them | One header, handled by an interceptor | A field in each of 14 request and response types |
 | Appends | They return receipts, and the client checks old ones in the background | A check before each stream's first append. It must hold later batches outside the append budget, or add a round trip to every handoff. So a writer whose own appends are intact can append for one more round trip after a loss; its offsets are correct for the new history |
-| An epoch record that cannot be read | The request proceeds after 2 s, and the client keeps the receipt | Waiting. The container does not need that record, and its bucket may be down |
+| An epoch record that cannot be read | A retryable error. The takeover passes on the previous epoch's claim and end, so only older receipts need a read | Serving after 2 s, which was the first version; see below |
 | A corrupted receipt | It has a CRC32C, and is ignored | None; it would refuse its client for good |
-
-The first read or subscription after a change of the epoch waits for two parallel GETs. The takeover has read those records, and could pass them on.
 
 ## Cost
 
@@ -107,6 +105,11 @@ without a purge. The server used 0.55 cores on average.
 - The first version repeated a revocation until it was confirmed, and rewrote every record after each reconnection. On an ensemble whose writes break the connection, those writes kept it down, and
   `FailoverScenarioTest.lastNodeTakesOverAlthoughEachZooKeeperWriteBreaksItsConnection` exceeded its 30 s. A takeover now needs only a read after its fences, and a record that nobody awaits is written only if it differs.
 - The first cluster scenarios crashed only the owner. The mutant `witness-ignores-reconnection` survived them, since the controller remembered the position from a heartbeat. They now crash all nodes.
+- An independent model tester broke three of my assumptions on real processes:
+  - I served a request whose receipt could not be checked within 2 s, to stay available while a bucket is down. A subscriber then got other bytes at its offset, and never an error.
+  - I took the restore count for monotonic, but it is lost with ZooKeeper's data. A node that remembered a higher count fenced each of its own claims for good, and overwrote the live owner's record. A higher count now
+    needs a higher epoch too, and a node follows the assignment's count in both directions.
+  - Only owners restored their records. A `DAMAGED` container has none, so it opened and reused offsets when ZooKeeper restarted empty. A contender now keeps what it has read, and writes it back.
 - A witness in every seed would hide the mutants of seals and fences, so half of the seeds have none.
 
 ## Fault matrix

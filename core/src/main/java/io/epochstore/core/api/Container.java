@@ -51,12 +51,12 @@ public interface Container extends SegmentStore {
     Optional<CommitReceipt> getReceipt();
 
     /**
-     * Checks that the container has the commits of {@code receipts}, and fails with {@link ErrorCode#COMMIT_LOST} otherwise. The
-     * result is false if the store did not answer in time, so that the caller must keep them for a later check.
+     * Checks that the container has the commits of {@code receipts}, and fails with {@link ErrorCode#COMMIT_LOST} otherwise. It
+     * fails with {@link ErrorCode#UNAVAILABLE} while the records of their epochs cannot be read.
      *
      * @param forMutation whether a damaged container answers as it does for a mutation
      */
-    CompletableFuture<Boolean> verifyReceipts(List<CommitReceipt> receipts, boolean forMutation);
+    CompletableFuture<Void> verifyReceipts(List<CommitReceipt> receipts, boolean forMutation);
 
     /** Moves everything committed before this call from the log into chunks and tables. */
     CompletableFuture<Void> checkpointNow();

@@ -121,7 +121,10 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
                 this);
         commands = new CommandProcessor(context, config.commit(), state, nameVersions, node.rowCacheBudget(), log);
         queries = new SegmentQueries(context, state, confirmer, readers);
-        receipts = new ReceiptVerifier(context, () -> getPosition().toReceipt().orElseThrow());
+        receipts = new ReceiptVerifier(
+                context,
+                () -> getPosition().toReceipt().orElseThrow(),
+                scope.getTakeover().getPredecessorEnd());
         tails = new TailRegistry(context, state, confirmer, readers);
         publisher = new Publisher(
                 context,
@@ -181,10 +184,11 @@ final class EpochOwner implements CommitListener, AppendMemory.LogHolder {
         return context.translateFailures(context.getScheduler().fork("query", () -> query.apply(queries)));
     }
 
-    CompletableFuture<Boolean> verifyReceipts(List<CommitReceipt> presented) {
+    CompletableFuture<Void> verifyReceipts(List<CommitReceipt> presented) {
         return presented.stream().allMatch(receipts::isKnownValid)
-                ? CompletableFuture.completedFuture(true)
-                : startQuery(_ -> receipts.verifyReceipts(presented));
+                ? CompletableFuture.completedFuture(null)
+                : context.translateFailures(
+                        context.getScheduler().forkAction("verify-receipts", () -> receipts.verifyReceipts(presented)));
     }
 
     /** Thread-safe. */

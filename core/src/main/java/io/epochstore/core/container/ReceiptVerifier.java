@@ -11,6 +11,7 @@ import io.epochstore.objectstore.scheduler.RequestClass;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -27,7 +28,7 @@ final class ReceiptVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(ReceiptVerifier.class);
     private static final int MAX_CACHED_CLAIMS = 64;
 
-    /** The container needs no record of an earlier epoch, so an outage of that record's bucket must not stop its requests. */
+    /** Requests do not accumulate while the bucket of an earlier epoch's record is down. Their clients repeat them. */
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(2);
 
     private record Claim(long epoch, long claimId) {
@@ -50,7 +51,10 @@ final class ReceiptVerifier {
     /** Guarded by this. */
     private final SequencedMap<Claim, Lookup> lookups = new LinkedHashMap<>();
 
-    ReceiptVerifier(EpochContext context, Supplier<CommitReceipt> ownPosition) {
+    /** {@code predecessorEnd} is the end of the previous epoch's log, if the takeover has read its claim. */
+    ReceiptVerifier(EpochContext context, Supplier<CommitReceipt> ownPosition, Optional<CommitReceipt> predecessorEnd) {
+        predecessorEnd.ifPresent(end -> lookups.put(
+                new Claim(end), new Lookup(end.logOffset(), 0, CompletableFuture.completedFuture(end.logOffset()))));
         this.context = context;
         this.ownPosition = ownPosition;
     }
@@ -68,24 +72,19 @@ final class ReceiptVerifier {
     }
 
     /** See {@link io.epochstore.core.api.Container#verifyReceipts}. Blocks. */
-    boolean verifyReceipts(List<CommitReceipt> receipts) {
-        boolean complete = true;
-        for (CommitReceipt receipt : receipts) {
-            complete &= isKnownValid(receipt) || verifyReceipt(receipt);
-        }
-        return complete;
+    void verifyReceipts(List<CommitReceipt> receipts) {
+        receipts.stream().filter(receipt -> !isKnownValid(receipt)).forEach(this::verifyReceipt);
     }
 
-    private boolean verifyReceipt(CommitReceipt receipt) {
+    private void verifyReceipt(CommitReceipt receipt) {
         Lookup lookup = getLookup(receipt);
-        if (awaitLookup(lookup) && !lookup.hasAccepted(receipt) && lookup.logOffset() != receipt.logOffset()) {
+        awaitLookup(lookup, receipt);
+        if (!lookup.hasAccepted(receipt) && lookup.logOffset() != receipt.logOffset()) {
             lookup = startLookup(receipt);
-        }
-        if (!awaitLookup(lookup)) {
-            return false;
+            awaitLookup(lookup, receipt);
         }
         if (lookup.hasAccepted(receipt)) {
-            return true;
+            return;
         }
         // A receipt of a later epoch usually means that this owner is fenced.
         context.throwIfSuperseded();
@@ -99,14 +98,18 @@ final class ReceiptVerifier {
         throw new ContainerException(ErrorCode.COMMIT_LOST, message);
     }
 
-    /** Returns whether the lookup has a result. */
-    private boolean awaitLookup(Lookup lookup) {
+    private void awaitLookup(Lookup lookup, CommitReceipt receipt) {
         long remainingNanos =
                 lookup.deadlineNanos() - context.environment().clock().nanoTime();
-        if (remainingNanos > 0) {
+        if (remainingNanos > 0 && !lookup.validOffset().isDone()) {
             var _ = context.getScheduler().awaitCompletion(lookup.validOffset(), Duration.ofNanos(remainingNanos));
         }
-        return lookup.validOffset().state() == Future.State.SUCCESS;
+        if (lookup.validOffset().state() != Future.State.SUCCESS) {
+            throw new ContainerException(
+                    ErrorCode.UNAVAILABLE,
+                    "container %d cannot read the records of epoch %d, which the client's receipt needs"
+                            .formatted(context.store().containerId(), receipt.epoch()));
+        }
     }
 
     private synchronized Lookup getLookup(CommitReceipt receipt) {

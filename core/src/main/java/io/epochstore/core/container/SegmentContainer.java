@@ -243,11 +243,11 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     }
 
     @Override
-    public CompletableFuture<Boolean> verifyReceipts(List<CommitReceipt> receipts, boolean forMutation) {
+    public CompletableFuture<Void> verifyReceipts(List<CommitReceipt> receipts, boolean forMutation) {
         if (receipts.stream().allMatch(lifecycle::isKnownValid)) {
-            return CompletableFuture.completedFuture(true);
+            return CompletableFuture.completedFuture(null);
         }
-        var result = new CompletableFuture<Boolean>();
+        var result = new CompletableFuture<Void>();
         lifecycle.submitRequest(
                 forMutation,
                 owner -> startAttempt(owner, current -> current.verifyReceipts(receipts), result),

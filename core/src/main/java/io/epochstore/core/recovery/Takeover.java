@@ -3,6 +3,7 @@ package io.epochstore.core.recovery;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.epochstore.core.api.CommitReceipt;
 import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
@@ -70,6 +71,7 @@ public final class Takeover {
     private @Nullable UUID confirmedAttemptId;
     private volatile boolean waitsForWitness;
     private Consumer<JournalState> checkState = _ -> {};
+    private Optional<CommitReceipt> predecessorEnd = Optional.empty();
     private Duration sealDuration = Duration.ZERO;
     private Duration claimDuration = Duration.ZERO;
 
@@ -134,6 +136,7 @@ public final class Takeover {
                     .forEach(stored -> account.retainHeader(
                             stored.header().key(), stored.header().estimateHeapBytes()));
             List<StoredLogHeader> readHeaders = prefetched == null ? List.of() : prefetched.listReadHeaders();
+            recordPredecessorEnd(Optional.ofNullable(prefetched), content.epochRecord());
             prefetched = null;
             var recovery = new EpochRecovery(store, scheduler, account, content.epochRecord());
             RecoveredState state = runUnlessSuperseded(
@@ -343,6 +346,20 @@ public final class Takeover {
         }
     }
 
+    /** Returns the claim and the log's end of the epoch before the claimed one, if this takeover has read its record. */
+    public Optional<CommitReceipt> getPredecessorEnd() {
+        return predecessorEnd;
+    }
+
+    private void recordPredecessorEnd(Optional<EpochRecovery> previous, EpochRecord claim) {
+        predecessorEnd = previous.filter(
+                        recovery -> recovery.getEpoch() + 1 == claim.getKey().epoch())
+                .map(recovery -> new CommitReceipt(
+                        recovery.getEpoch(),
+                        CommitReceipt.toClaimId(recovery.getEpochRecord().attemptId()),
+                        claim.previousLogEnd()));
+    }
+
     /** Returns the attempt id of the latest successful {@link #claim}. */
     public UUID getAttemptId() {
         return requireNonNull(confirmedAttemptId, "no epoch has been claimed");
@@ -474,6 +491,7 @@ public final class Takeover {
                 last.journal(),
                 previous.end(),
                 store.getTimeMillis(environment.clock()));
+        recordPredecessorEnd(latest, successor);
         account.releaseHeadersExcept(successor.snapshot()::isLiveLog);
         return new PreparedClaim(successor, new RecoveredState(successor.snapshot(), last.liveLog(), last.logStart()));
     }

@@ -5,7 +5,9 @@ import io.epochstore.core.witness.WitnessStore.Register;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -21,6 +23,9 @@ public final class NodeWitness implements Witness, AutoCloseable {
     private final WitnessStore store;
     private final PositionWriter writer;
 
+    /** By container, the latest record that a takeover has read. A damaged container has no owner that would restore it. */
+    private final Map<Integer, WitnessRecord> readRecords = new ConcurrentHashMap<>();
+
     private NodeWitness(WitnessStore store, PositionWriter writer) {
         this.store = store;
         this.writer = writer;
@@ -35,7 +40,7 @@ public final class NodeWitness implements Witness, AutoCloseable {
 
     @Override
     public ContainerWitness openContainer(int containerId) {
-        return new Instance(store, writer, containerId, store.getRestoreCount());
+        return new Instance(containerId, store.getRestoreCount());
     }
 
     public WitnessStatus getStatus() {
@@ -47,14 +52,18 @@ public final class NodeWitness implements Witness, AutoCloseable {
         writer.close();
     }
 
-    private record Instance(WitnessStore store, PositionWriter writer, int containerId, long restoreCount)
-            implements ContainerWitness {
+    private final class Instance implements ContainerWitness {
+        private final int containerId;
+        private final long restoreCount;
+
+        Instance(int containerId, long restoreCount) {
+            this.containerId = containerId;
+            this.restoreCount = restoreCount;
+        }
+
         @Override
         public TakeoverHint readPosition(Scheduler tasks) {
-            return retryRequest(
-                    () -> restrictToRestore(store.readRegister(containerId)).position(),
-                    TakeoverHint::isCommitted,
-                    tasks);
+            return retryRequest(this::readAndRestorePosition, TakeoverHint::isCommitted, tasks);
         }
 
         @Override
@@ -67,11 +76,21 @@ public final class NodeWitness implements Witness, AutoCloseable {
             return writer.recordPosition(containerId, restoreCount, position);
         }
 
+        private TakeoverHint readAndRestorePosition() {
+            Register register = store.readRegister(containerId);
+            WitnessRecord known = mergeReadRecords(register);
+            if (!known.equals(register.content().restrictToRestore(restoreCount))) {
+                // After a conflict, the next attempt of a damaged container repeats this.
+                var _ = store.compareAndSet(List.of(register.withContent(known)), List.of());
+            }
+            return known.position();
+        }
+
         /** The owner is already fenced in the object store, so its writes cannot keep changing the version. */
         private TakeoverHint writeRevocation(long epoch) {
             while (true) {
                 Register register = store.readRegister(containerId);
-                WitnessRecord revoked = restrictToRestore(register).withRevokedEpoch(epoch);
+                WitnessRecord revoked = mergeReadRecords(register).withRevokedEpoch(epoch);
                 if (revoked.equals(register.content()) || tryWriteRevocation(register.withContent(revoked))) {
                     return revoked.position();
                 }
@@ -93,8 +112,16 @@ public final class NodeWitness implements Witness, AutoCloseable {
             }
         }
 
-        private WitnessRecord restrictToRestore(Register register) {
-            return register.content().restrictToRestore(restoreCount);
+        /** Returns the content of {@code register}, with the position that this node has read earlier if that is later. */
+        private WitnessRecord mergeReadRecords(Register register) {
+            WitnessRecord current = register.content().restrictToRestore(restoreCount);
+            return readRecords.merge(
+                    containerId,
+                    current,
+                    (earlier, _) -> new WitnessRecord(
+                            restoreCount,
+                            earlier.restrictToRestore(restoreCount).position().merge(current.position()),
+                            current.revokedEpoch()));
         }
 
         /**

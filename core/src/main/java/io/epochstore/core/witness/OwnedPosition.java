@@ -47,6 +47,14 @@ final class OwnedPosition {
         return acknowledged.restrictToRestore(restoreCount).position();
     }
 
+    /** Fails and forgets the claim unless it belongs to {@code restoreCount}, which may be lower than its own. */
+    void restrictToRestore(long restoreCount, List<Runnable> completions) {
+        if (restoreCount != requested.restoreCount()) {
+            rejectClaim(requested, completions);
+            requested = requested.restrictToRestore(restoreCount);
+        }
+    }
+
     boolean hasWaiters() {
         return !waiters.isEmpty();
     }
@@ -67,8 +75,9 @@ final class OwnedPosition {
     /** See {@link ContainerWitness#recordPosition}. A later claim replaces the current one. */
     void requestWrite(
             long restoreCount, TakeoverHint position, CompletableFuture<Void> result, List<Runnable> completions) {
-        boolean sameClaim = restoreCount == requested.restoreCount() && position.hasSameClaim(requested.position());
-        if (sameClaim ? rejected : !requested.accepts(restoreCount, position)) {
+        boolean sameClaim = position.hasSameClaim(requested.position());
+        if (restoreCount != requested.restoreCount()
+                || (sameClaim ? rejected : !requested.accepts(restoreCount, position))) {
             completions.add(() -> result.completeExceptionally(newFencedException(position)));
             return;
         }

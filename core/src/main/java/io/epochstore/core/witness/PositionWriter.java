@@ -92,6 +92,7 @@ final class PositionWriter {
         Futures.addListener(result, () -> recordWait(environment.clock().nanoTime() - startNanos));
         runLocked(completions -> {
             OwnedPosition owned = getOwnedPosition(containerId);
+            owned.restrictToRestore(store.getRestoreCount(), completions);
             owned.requestWrite(restoreCount, position, result, completions);
             scheduleWrite(owned);
             releaseDuringOutage(List.of(owned), completions);

@@ -17,12 +17,15 @@ public record WitnessRecord(long restoreCount, TakeoverHint position, long revok
         return count == restoreCount ? this : new WitnessRecord(count, TakeoverHint.NONE, 0);
     }
 
-    /** Returns whether an owner that belongs to restore {@code count} may record {@code next}. */
+    /**
+     * Returns whether an owner that belongs to restore {@code count} may record {@code next}. A higher count alone proves
+     * nothing, since the loss of ZooKeeper's data resets it. Only a {@linkplain ContainerWitness#revokeEpoch revocation} discards
+     * the record of another restore.
+     */
     boolean accepts(long count, TakeoverHint next) {
-        if (count != restoreCount) {
-            return count > restoreCount;
-        }
-        return next.epoch() > revokedEpoch && (next.epoch() > position.epoch() || next.hasSameClaim(position));
+        return count >= restoreCount
+                && next.epoch() > revokedEpoch
+                && (next.epoch() > position.epoch() || (count == restoreCount && next.hasSameClaim(position)));
     }
 
     /** Returns the record with {@code next}, which this one {@linkplain #accepts accepts}. */

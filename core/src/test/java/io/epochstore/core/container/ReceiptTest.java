@@ -2,6 +2,7 @@ package io.epochstore.core.container;
 
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.epochstore.core.api.CommitReceipt;
 import io.epochstore.core.api.Container;
@@ -33,12 +34,12 @@ class ReceiptTest {
         return new LostAppend(before, owner.getReceipt().orElseThrow());
     }
 
-    private static CompletableFuture<Boolean> verifyReceipt(Container container, CommitReceipt receipt) {
+    private static CompletableFuture<Void> verifyReceipt(Container container, CommitReceipt receipt) {
         return container.verifyReceipts(List.of(receipt), /* forMutation= */ false);
     }
 
     private static void assertAccepted(TestCluster cluster, Container container, CommitReceipt receipt) {
-        assertThat(cluster.await(verifyReceipt(container, receipt))).isTrue();
+        assertThatNoException().isThrownBy(() -> cluster.await(verifyReceipt(container, receipt)));
     }
 
     private static void assertRefused(TestCluster cluster, Container container, CommitReceipt receipt) {
@@ -114,17 +115,18 @@ class ReceiptTest {
     }
 
     @Test
-    void unreadableRecordDelaysOneRequestAndLeavesItsReceiptUnchecked() {
+    void unreadableRecordsDelayOnlyTheReceiptsOfOlderEpochsThanThePrevious() {
         runScenario(cluster -> {
             LostAppend lost = loseLastAppend(cluster);
+            Container previous = cluster.openContainer("previous");
+            previous.close();
             Container next = cluster.openContainer("next");
             var release = new CompletableFuture<Void>();
-            cluster.injectFault(request -> request.key().equals("c3/epoch/E1"), new StoreFault.Hold(release));
+            cluster.injectFault(request -> request.key().matches("c3/epoch/E[123]"), new StoreFault.Hold(release));
 
-            assertThat(cluster.await(verifyReceipt(next, lost.after()))).isFalse();
-            CompletableFuture<Boolean> second = verifyReceipt(next, lost.after());
-            cluster.sleepMillis(10);
-            assertThat(second).isCompletedWithValue(false);
+            assertThat(verifyReceipt(next, previous.getReceipt().orElseThrow())).isCompleted();
+            cluster.assertFailure(ErrorCode.UNAVAILABLE, verifyReceipt(next, lost.after()));
+            cluster.assertFailure(ErrorCode.UNAVAILABLE, verifyReceipt(next, lost.before()));
 
             release.complete(null);
             cluster.sleepMillis(1000);
@@ -136,16 +138,17 @@ class ReceiptTest {
     void receiptsOfOneEpochShareTwoReads() {
         runScenario(cluster -> {
             CommitReceipt last = loseLastAppend(cluster).before();
+            cluster.openContainer("between").close();
             Container next = cluster.openContainer("next");
             List<String> readKeys = new ArrayList<>();
             cluster.store.addObserver(request -> readKeys.add(request.key()));
 
-            List<CompletableFuture<Boolean>> results = new ArrayList<>();
+            List<CompletableFuture<Void>> results = new ArrayList<>();
             for (int index = 0; index < 100; index++) {
                 results.add(verifyReceipt(next, new CommitReceipt(1, last.claimId(), index % (last.logOffset() + 1))));
             }
 
-            assertThat(results).allMatch(cluster::await);
+            results.forEach(cluster::await);
             assertThat(readKeys)
                     .filteredOn(key -> key.matches("c3/epoch/E[12]"))
                     .hasSize(2);

@@ -284,14 +284,48 @@ class NodeWitnessTest {
     void acceptedRestoreDiscardsThePositionAndRejectsItsOwner() {
         runScenario(fixture -> {
             fixture.recordPosition(fixture.owner, createPosition(8, 4));
-            fixture.registers.acceptRestore();
+            fixture.registers.setRestoreCount(1);
             ContainerWitness restored =
                     fixture.registers.startNode(fixture.environment).openContainer(CONTAINER_ID);
 
             assertThat(restored.readPosition(fixture.scheduler)).isEqualTo(TakeoverHint.NONE);
+            assertThat(restored.revokeEpoch(1, fixture.scheduler)).isEqualTo(TakeoverHint.NONE);
             fixture.recordPosition(restored, createPosition(2, 0));
 
             fixture.assertRejected(fixture.owner, createPosition(8, 5));
+        });
+    }
+
+    @Test
+    void restoreCountThatALossOfDataResetsNeitherFencesTheNewOwnerNorBlocksTheOldOnesNode() {
+        runScenario(fixture -> {
+            fixture.registers.setRestoreCount(1);
+            fixture.recordPosition(fixture.ownerNode.openContainer(CONTAINER_ID), createPosition(1, 4));
+            fixture.ownerProcess.pause();
+            fixture.registers.restoreSnapshot(Map.of());
+            fixture.registers.setRestoreCount(0);
+            fixture.recordPosition(fixture.contender, createPosition(2, 0));
+            fixture.ownerProcess.resume();
+            fixture.sleepMillis(100);
+
+            fixture.recordPosition(fixture.contender, createPosition(2, 1));
+            fixture.recordPosition(fixture.ownerNode.openContainer(CONTAINER_ID), createPosition(3, 0));
+
+            assertThat(fixture.getStoredPosition()).isEqualTo(createPosition(3, 0));
+        });
+    }
+
+    @Test
+    void contenderRestoresThePositionThatItHasRead() {
+        runScenario(fixture -> {
+            fixture.recordPosition(fixture.owner, createPosition(1, 4));
+            fixture.ownerProcess.kill();
+            var _ = fixture.contender.readPosition(fixture.scheduler);
+
+            fixture.registers.restoreSnapshot(Map.of());
+
+            assertThat(fixture.contender.readPosition(fixture.scheduler)).isEqualTo(createPosition(1, 4));
+            assertThat(fixture.getStoredPosition()).isEqualTo(createPosition(1, 4));
         });
     }
 }

@@ -42,8 +42,8 @@ public final class SimulatedWitness {
         writeInterval = interval;
     }
 
-    public void acceptRestore() {
-        restoreCount++;
+    public void setRestoreCount(long count) {
+        restoreCount = count;
     }
 
     public long getWriteCount() {

@@ -51,15 +51,11 @@ public final class CallReceipts {
                 .toList();
     }
 
-    /** Completes when the call may use {@code container}. Only a completed check makes the response replace the receipts. */
+    /** Completes when the call may use {@code container}, whose receipt the response then returns. */
     public CompletableFuture<Void> verifyAgainst(int containerId, Container container) {
         return container
                 .verifyReceipts(selectReceipts(containerId, presented), mutating)
-                .thenAccept(complete -> {
-                    if (complete) {
-                        issuer = () -> issueReceipt(containerId, container);
-                    }
-                });
+                .thenRun(() -> issuer = () -> issueReceipt(containerId, container));
     }
 
     /** Gives each call with the header {@link Receipts#HEADER} its {@link CallReceipts}. */

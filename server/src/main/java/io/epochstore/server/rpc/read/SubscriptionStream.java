@@ -91,7 +91,7 @@ public final class SubscriptionStream {
     private ImmutableListMultimap<Integer, Receipt> presentedReceipts = ImmutableListMultimap.of();
 
     @GuardedBy("this")
-    private final Map<Integer, CompletableFuture<Boolean>> receiptChecks = new HashMap<>();
+    private final Map<Integer, CompletableFuture<Void>> receiptChecks = new HashMap<>();
 
     /** The container of the latest receipt since the last flush, which covers all data of one commit. */
     @GuardedBy("this")
