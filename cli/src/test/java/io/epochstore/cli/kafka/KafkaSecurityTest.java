@@ -1,5 +1,10 @@
 package io.epochstore.cli.kafka;
 
+import io.epochstore.client.ClientConfig;
+import io.epochstore.client.ClientCredentials;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.AttributeUpdate;
+
 import static io.epochstore.cli.kafka.KafkaClients.createRecord;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -54,7 +59,7 @@ class KafkaSecurityTest {
         Files.writeString(
                 credentials.getNodeConfigFile(), """
                 token-digest: [reader %s]
-                grant: [admin admin, operator admin kafka/, writer write kafka/trucks, reader read kafka/trucks]
+                grant: [admin admin, gateway write, operator admin kafka/, writer write kafka/trucks, reader read kafka/trucks]
                 """.formatted(Hashing.sha256().hashString(TOKEN, UTF_8)));
         cluster = LocalCluster.start(ClusterSpec.of(directory, new StoreSpec.Emulated("none", false), 2, 4)
                 .withCredentials(Optional.of(credentials)));
@@ -109,6 +114,26 @@ class KafkaSecurityTest {
                         "-X",
                         "ssl.ca.location=" + credentials.getAuthorityFile()))
                 .containsExactly("value");
+    }
+
+    /** A node would act on a changed entry with its own rights, for example by deleting the topic. */
+    @Test
+    void writeRoleCannotChangeTheCatalog() throws Exception {
+        var config = new ClientConfig(cluster.getNodeAddresses())
+                .setCredentials(ClientCredentials.ofCertificate(credentials.getAuthorityFile(), credentials.issueIdentity("gateway")));
+        try (EpochstoreClient gateway = EpochstoreClient.connect(config)) {
+            long catalogId = gateway.getSegmentInfo("kafka-internal/topics").join().segmentId();
+            var update = new AttributeUpdate().deleteRange(1, Long.MIN_VALUE, Long.MAX_VALUE);
+
+            for (Future<?> result : List.of(
+                    gateway.updateAttributes(catalogId, update),
+                    gateway.openWriter(catalogId),
+                    gateway.sealSegment(catalogId),
+                    gateway.createSegment("kafka-internal/other"))) {
+                assertThatThrownBy(result::get).hasMessageContaining("no grant");
+            }
+            gateway.updateAttributes(gateway.createSegment("kafka-other").join().segmentId(), update).join();
+        }
     }
 
     @Test

@@ -32,6 +32,9 @@ public final class Caller {
             List<String> prefixes = findPrefixes.apply(permission).distinct().toList();
             scopes.put(permission, prefixes.contains("") ? NameScope.ALL : new NameScope(prefixes));
         }
+        if (!getScope(Permission.ADMINISTER).contains(NameScope.INTERNAL_PREFIX)) {
+            scopes.put(Permission.WRITE, new NameScope(getScope(Permission.WRITE).prefixes(), /* includesInternal= */ false));
+        }
     }
 
     /** Returns this caller with each permission limited to the names that are also in {@code limit}. */

@@ -23,7 +23,7 @@ public record Delegation(String principal, Limit limit) {
     public static final String NODE_PRINCIPAL = "";
 
     /** What {@link #NODE_PRINCIPAL} administers: the partitions and the catalog of Kafka topics. */
-    public static final NameScope NODE_SCOPE = new NameScope(List.of("kafka/", "kafka-internal/"));
+    public static final NameScope NODE_SCOPE = new NameScope(List.of("kafka/", NameScope.INTERNAL_PREFIX));
 
     private static final String SCHEME_PREFIX = "Forwarded ";
     private static final String DIGEST_SCHEME_PREFIX = "Forwarded-Digest ";
