@@ -1,10 +1,5 @@
 package io.epochstore.cli.kafka;
 
-import io.epochstore.client.ClientConfig;
-import io.epochstore.client.ClientCredentials;
-import io.epochstore.client.EpochstoreClient;
-import io.epochstore.client.AttributeUpdate;
-
 import static io.epochstore.cli.kafka.KafkaClients.createRecord;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -13,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
+import io.epochstore.client.AttributeUpdate;
+import io.epochstore.client.ClientConfig;
+import io.epochstore.client.ClientCredentials;
+import io.epochstore.client.EpochstoreClient;
 import io.epochstore.localcluster.ClusterCredentials;
 import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
@@ -120,9 +119,11 @@ class KafkaSecurityTest {
     @Test
     void writeRoleCannotChangeTheCatalog() throws Exception {
         var config = new ClientConfig(cluster.getNodeAddresses())
-                .setCredentials(ClientCredentials.ofCertificate(credentials.getAuthorityFile(), credentials.issueIdentity("gateway")));
+                .setCredentials(ClientCredentials.ofCertificate(
+                        credentials.getAuthorityFile(), credentials.issueIdentity("gateway")));
         try (EpochstoreClient gateway = EpochstoreClient.connect(config)) {
-            long catalogId = gateway.getSegmentInfo("kafka-internal/topics").join().segmentId();
+            long catalogId =
+                    gateway.getSegmentInfo("kafka-internal/topics").join().segmentId();
             var update = new AttributeUpdate().deleteRange(1, Long.MIN_VALUE, Long.MAX_VALUE);
 
             for (Future<?> result : List.of(
@@ -132,7 +133,8 @@ class KafkaSecurityTest {
                     gateway.createSegment("kafka-internal/other"))) {
                 assertThatThrownBy(result::get).hasMessageContaining("no grant");
             }
-            gateway.updateAttributes(gateway.createSegment("kafka-other").join().segmentId(), update).join();
+            gateway.updateAttributes(gateway.createSegment("kafka-other").join().segmentId(), update)
+                    .join();
         }
     }
 

@@ -247,6 +247,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         inputMemory = new ChargedMemory(allocator, memory.openRequestAccount());
         session = new Session(
                 caller,
+                handshake.getSoftwareName(),
                 memory,
                 new ChargedMemory(allocator, memory.openRequestAccount()),
                 new ChargedMemory(allocator, memory.openResponseAccount()),

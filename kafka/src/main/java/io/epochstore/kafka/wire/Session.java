@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 /**
  * The caller of an authenticated connection, and its accounts in the node's budgets.
  *
+ * @param softwareName the library that the client has stated, or an empty string
  * @param requests for request frames and their decompression
  * @param responses for encoded responses other than records
  * @param deliveries for stored records
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
  */
 public record Session(
         Caller caller,
+        String softwareName,
         CallMemory memory,
         ChargedMemory requests,
         ChargedMemory responses,

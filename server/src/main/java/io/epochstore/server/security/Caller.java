@@ -33,7 +33,9 @@ public final class Caller {
             scopes.put(permission, prefixes.contains("") ? NameScope.ALL : new NameScope(prefixes));
         }
         if (!getScope(Permission.ADMINISTER).contains(NameScope.INTERNAL_PREFIX)) {
-            scopes.put(Permission.WRITE, new NameScope(getScope(Permission.WRITE).prefixes(), /* includesInternal= */ false));
+            scopes.put(
+                    Permission.WRITE,
+                    new NameScope(getScope(Permission.WRITE).prefixes(), /* includesInternal= */ false));
         }
     }
 
