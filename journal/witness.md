@@ -87,6 +87,12 @@ every 80 to 180 ms. No commit fell back. The rows are consecutive periods of 30 
 The last four periods were slower although nothing grew; other processes probably took the cores, but I did not verify that. The log takes 150 bytes for each commit, or 4.3 GB an hour
 without a purge. The server used 0.55 cores on average.
 
+**End to end: not measured.** I alternated small runs of `fleet-slice` and `zonal-log` with and without the witness, while builds used the same four cores. The harness marked three of the first four invalid, so I stopped.
+Their p50 was 201 ms without and 226 with the witness, and 90 and 169 on `zonal-log`. Those differences are far above the wait in the table and may be noise, but no valid run excludes them.
+`epochstore_witness_wait_seconds` shows the share in any later run. The figures above predate the check by reads.
+
+**A start of all nodes.** With added buckets it waits about 6 s for its new ensemble id. One run of `verify buckets` without AOT caches, in which the JVMs needed 20 s to start, had calls of 37 s against its bound of 30 s, and no other violation.
+
 **An outage.** One node and one sequential writer on the emulator, with ZooKeeper stopped by SIGSTOP for 12 s, and later killed:
 
 | ZooKeeper | Appends | p50, ms | Slowest, ms |
