@@ -70,6 +70,14 @@ A full copy keeps a cursor over the extent rows, and takes new pins every 15 min
 A follower is the ordinary backup in a loop, with ordinary checkpoint requests. A promotion is the ordinary restore with the chunk directories as its buckets, after a last catalog. The sweep must stop at that catalog,
 or it takes the new cluster's chunks for garbage (`UNSAFE_SWEEP_AFTER_PROMOTION`).
 
+## Measurements
+
+The [manual](../docs/backup.md#performance) has the figures. The targets were 1 GB/s on 4 cores, and an append p99 at most 10% higher. Neither is shown. The emulator took about as much CPU as the command on the same cores, and
+five of the six latency runs were invalid by the benchmark's own rule, because the emulator could not follow its profile. The baseline alone varied by 30%.
+
+Single runs over 8 GB, at load averages of 35 to 40: 0.97 GB/s by default, 1.12 under the flight recorder, 1.18 with Netty's pooled allocator, and 1.44 with `-XX:TieredStopAtLevel=1`. That option halved the user time, so
+compilation dominates a run of this length. None of them was adopted on one noisy run. The profile has the two CRC32C passes at 20% of the Java samples, and the zeroing of buffers at 6%.
+
 ## Not built
 
 - A promotion of containers in different generations. Copying them into one directory could meet the late DELETE of a prune.

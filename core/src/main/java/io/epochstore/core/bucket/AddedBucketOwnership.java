@@ -97,6 +97,9 @@ final class AddedBucketOwnership {
      * of another store, whose history may have other bytes under the same keys. Writes nothing.
      */
     Optional<ObjectStore> openRetiredBucket(AddedBucket entry) {
+        if (entry.uri().equals(BucketEditor.UNKNOWN_URI)) {
+            return Optional.empty();
+        }
         boolean isUnrelocated = isUnrelocated(entry, readStoreOwner(), firstBucket::hasOrigin);
         try {
             checkArgument(!isUnrelocated, "this store is a copy or was restored, and has not relocated that bucket");

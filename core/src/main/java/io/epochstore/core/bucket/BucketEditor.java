@@ -45,8 +45,8 @@ public final class BucketEditor {
     /** The possible numbers of active log buckets. */
     public static final Set<Integer> LOG_BUCKET_COUNTS = Set.of(0, 1, 3);
 
-    /** The URI of a retired bucket whose record was lost. */
-    private static final String UNKNOWN_URI = "unknown";
+    /** The URI of a retired bucket whose record was lost, or whose index a restore has skipped. */
+    static final String UNKNOWN_URI = "unknown";
 
     private final ClusterRecord cluster;
     private final ObjectStore formatStore;
