@@ -79,7 +79,9 @@ class RepairEndToEndTest {
                             .toList());
 
             assertThat(runCommand(0, "repair", store))
-                    .contains("LOST+FOUND NO_SEGMENT stored id " + segmentId, "10 bytes in lost+found");
+                    .contains(
+                            "LOST+FOUND NO_SEGMENT stored id " + segmentId,
+                            "10 bytes in lost+found; 1 containers may lack whole segments");
             runCommand(ExitCodes.FAILURE, "repair", "release", store);
             String file = runCommand(0, "repair", "export", "--output-directory=" + directory.resolve("found"), store)
                     .strip();

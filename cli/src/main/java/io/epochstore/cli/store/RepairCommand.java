@@ -86,14 +86,18 @@ public final class RepairCommand implements Runnable {
             runner.printSummary(
                     containerIds.size(),
                     reports,
-                    summary -> "%s %d of %d containers: %d bytes lost, %d segments suspended, %d bytes in lost+found"
+                    summary -> "%s %d of %d containers: %d bytes lost, %d segments suspended, %d bytes in lost+found%s"
                             .formatted(
                                     summary.dryRun() ? "Would repair" : "Repaired",
                                     summary.repairedContainers(),
                                     summary.checkedContainers(),
                                     summary.lostBytes(),
                                     summary.suspendedSegments(),
-                                    summary.lostAndFoundBytes()));
+                                    summary.lostAndFoundBytes(),
+                                    summary.uncertainContainers() == 0
+                                            ? ""
+                                            : "; %d containers may lack whole segments, whose bytes are not counted"
+                                                    .formatted(summary.uncertainContainers())));
         }
     }
 

@@ -48,6 +48,7 @@ final class RepairRunner {
             long lostBytes,
             long suspendedSegments,
             long lostAndFoundBytes,
+            long uncertainContainers,
             long resolvedSegments,
             List<RepairReport> repairs) {}
 
@@ -125,6 +126,11 @@ final class RepairRunner {
                         .flatMap(report -> report.lostAndFound().stream())
                         .mapToLong(entry -> entry.endOffset() - entry.startOffset())
                         .sum(),
+                reports.stream()
+                        .filter(RepairReport::segmentsMayBeMissing)
+                        .map(RepairReport::containerId)
+                        .distinct()
+                        .count(),
                 reports.stream()
                         .mapToLong(report -> report.resolvedSegments().size())
                         .sum(),
