@@ -19,5 +19,5 @@ Each `bug-*.md` file describes one bug. The [known issues](../README.md#known-is
 | Test methods | [Simulator](simulator.md), [emulator](emulator.md), [benchmark harness](benchmark-harness.md), [benchmark validity](benchmark-validity.md), [several machines](fleet-command.md) |
 | Measurements | [Baseline](baseline.md), [comparison with s3stream](peer-comparison.md), [soak](soak.md), [figures of 0.1.0](figures-of-0.1.0.md), [all other runs](measurements.md), [prototypes](prototypes.md), [cost of the fault fixes](cost-of-fault-fixes.md), [cost of the correctness fixes](cost-of-correctness-fixes.md), [cost of format 6](cost-of-format-6.md) |
 | What tests found | [Container simulation](container-simulation.md), [cluster simulation](cluster-simulation.md), [fault workloads](fault-workloads.md), [independent check](independent-check.md), [a hung test](hung-test.md) |
-| What reviews found | [Review and fuzzing](bugs-found-by-review.md), [dependencies](dependency-review.md), [caveats](caveat-review.md), [client](client-review.md), [safety](safety-review.md), [failover](failover-review.md), [changed checks](changed-checks-review.md) |
+| What reviews found | [Review and fuzzing](bugs-found-by-review.md), [dependencies](dependency-review.md), [caveats](caveat-review.md), [client](client-review.md), [safety](safety-review.md), [failover](failover-review.md), [changed checks](changed-checks-review.md), [those of format 6](changed-checks-of-format-6.md) |
 | Design reviews | [Append](design-review-append.md), [read](design-review-read.md), [takeover](design-review-takeover.md), [deletion](design-review-deletion.md), [store](design-review-store.md), [harness](design-review-harness.md), [verifier](design-review-checker.md) |

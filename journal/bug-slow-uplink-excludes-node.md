@@ -1,4 +1,4 @@
-# A client that saturates its slow uplink gets healthy nodes excluded (open)
+# A client that saturates its slow uplink gets healthy nodes excluded
 
 - **Found by** an independent model tester of the clients, on three real nodes without authentication.
 - **Symptom.** The only client sent six streams through 150 kbit/s with a queue of 500 ms. A healthy node was excluded in 2 of 4 runs. Every upload succeeded.

@@ -27,3 +27,10 @@ At 1acd9e17, 5,500 seeds with one log bucket had 151,666 takeovers, and 5,500 wi
 |---|---:|---|
 | 1903182 | 1 | `fsck` reported journal slot 2 of an epoch as missing, because of an unreferenced table chunk of that epoch. It was right: a replay at that commit shows that the injector had removed `c0/E9/journal/O2`, the last record, after the owner had uploaded the chunk of its intent. The checker expected a report only if the next slot proves the loss. It now also accepts one for exactly the key that the injector removed, restores that record in its copy, and checks again. |
 | 3904235 | 3 | An append got a retryable error for a corrupt epoch record 12.7 s after that fault, against a limit of 10 s |
+
+## The cluster simulation
+
+At 3b4faa7b, seed 776 of 1,000 failed `StallsAreBounded` with a call of 11.4 s. A container had stalled for 6 s on a node whose log PUTs failed, and was failed over.
+17 ms after it opened, it was moved back to that node, and stalled again. Placement avoids a suspect, so we infer that the simulated operator requested the move.
+`container move` refuses only a node that is excluded as slow, and a suspect is known only to the controller. This is **open**: later commits shift the seeds, and
+nothing was fixed.

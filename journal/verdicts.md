@@ -43,7 +43,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Refusal of a call that applied | [Fixed](bug-refusal-of-applied-call.md) | |
 | Lookup by time skips appends | [Fixed](bug-late-commit-dated-early.md) | |
 | `FindOffset` as an end bound omits records | No bug | It rounds down, as documented. An upper bound is a missing feature |
-| Inexact damage status | [Open](bug-damage-status-is-inexact.md) | Reproduced in a test for a new epoch; no fix tried |
+| Inexact damage status | [Fixed](bug-damage-status-is-inexact.md) | A table keeps the keys for the next epoch |
 | A request failed on damage that only an earlier prefetch had read | [Fixed](bug-claim-reuses-failed-prefetch.md) | |
 | `gc status` omits deleted bytes in shared packs | [Fixed](bug-gc-status-omits-packed-bytes.md) | Open for the truncated part of an extent |
 | False critical alert, and a killed node missing from the status | Fixed | [The alert](bug-alert-for-unscraped-node.md), and [the status page](bug-killed-node-leaves-status-page.md) |
@@ -60,12 +60,12 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | One damaged table block stops all mutations of a container | [Open](bug-damaged-block-stops-mutations.md) | Appending without the counters only postponed it, and is unsafe |
 | Node that alone gets wrong reads keeps its containers | [Fixed](bug-node-with-wrong-reads-keeps-container.md) | |
 | Node that alone cannot checkpoint keeps its containers | [Fixed](bug-failing-checkpoints-keep-container.md) | If its uploads fail, and are not only slow |
-| Node whose chunk GETs alone time out is excluded late | [Partly open](bug-timed-out-reads-delay-exclusion.md) | An outage of another bucket no longer prevents the exclusion |
+| Node whose chunk GETs alone time out is excluded late | [Fixed](bug-timed-out-reads-delay-exclusion.md) | The store probe excludes it |
 | Node that starts during a bucket outage fails the others over | [Fixed](bug-new-node-verifies-silent-bucket.md) | |
-| A trial move ends on a second faulty node | [Open](bug-trial-ends-on-second-faulty-node.md) | Reproduced; no fix built |
+| A trial move ends on a second faulty node | [Partly open](bug-trial-ends-on-second-faulty-node.md) | Fixed for faults that the probes see |
 | Without ZooKeeper, a failed claim blocks the reopening | [Open](bug-own-claim-blocks-reopening.md) | Reproduced; no fix built |
 | A new log bucket that the nodes cannot use stops the containers | [Open](bug-unusable-new-log-bucket.md) | Reproduced; no fix tried |
-| A client on a saturated uplink gets healthy nodes excluded | [Open](bug-slow-uplink-excludes-node.md) | Reproduced on real nodes, without a test; no fix tried |
+| A client on a saturated uplink gets healthy nodes excluded | [Fixed](bug-slow-uplink-excludes-node.md) | A client's report alone no longer excludes a node. Not rerun on real nodes |
 | The eviction of a call closes its connection | [Fixed](bug-eviction-closes-connection.md) | |
 | Temporary 404s fail reads and end a starting node | Fixed | For [the start](bug-starting-node-exits.md) and for [requests](bug-wrong-404s-fail-reads.md) |
 | Bucket outage stops containers and their takeovers | Partly open | [Fixed](bug-epoch-probes-wait-for-other-buckets.md) for containers with nothing in it, otherwise [open](bug-bucket-outage-stops-takeovers.md) |
@@ -86,8 +86,8 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Unavailable container blocks a client's other large appends | [Open](bug-oversized-append-blocks-others.md) | A fix broke the memory bound, and was undone |
 | No takeover while ZooKeeper is down | [Open](bug-no-takeover-without-zookeeper.md) | Reproduced in a test. It needs a second way to assign containers, which was not built |
 | Paused owner delays a takeover by 30 s on MinIO | [Open](bug-minio-lock-delays-takeover.md) | [Two locks no longer add up](bug-minio-locks-add-up.md); one still delays it |
-| Healthy nodes fail over under congestion | [Open](bug-congestion-causes-failover.md) | A fix delayed the failover after a partition, and was undone |
-| Slow inbound link, and other late detections | [Open](bug-slow-inbound-link.md) | The slow link is reproduced in a test; no fix tried |
+| Healthy nodes fail over under congestion | [Fixed](bug-congestion-causes-failover.md) | By the [probes](active-probes.md) |
+| Slow inbound link, and other late detections | [Partly open](bug-slow-inbound-link.md) | Fixed for a link that peers share. [One client's slow path](bug-slow-client-path.md) remains |
 | Move of a hot container stalls appends for 7 s | No bug | A missed latency target, within the bound of 30 s. Not traced |
 | One append of 51 s on an overloaded machine | Open | Not tried |
 | Many silent addresses delay a client's reconnection | [Fixed](bug-silent-addresses-delay-reconnection.md) | |
