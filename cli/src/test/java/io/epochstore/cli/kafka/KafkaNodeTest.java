@@ -185,39 +185,6 @@ class KafkaNodeTest {
     }
 
     @Test
-    void idempotentProducersOutliveTheirTopic() throws Exception {
-        List<TopicPartition> partitions = clients.createTopic("outlived", 1, Map.of());
-        String topic = partitions.getFirst().topic();
-        // kcat reads its input in blocks, so only further input completes a line.
-        String lines = ("x".repeat(2000) + "\n").repeat(5);
-        Process kcat =
-                clients.startKcat(ProcessBuilder.Redirect.DISCARD, "-P", "-t", topic, "-X", "enable.idempotence=true");
-        try (var producer = clients.createProducer(Map.of());
-                Admin admin = clients.createAdmin()) {
-            try (var input = kcat.outputWriter(UTF_8)) {
-                input.write(lines + "y".repeat(2000));
-                input.flush();
-                producer.send(createRecord(partitions.getFirst(), "old")).get();
-                try (var consumer = clients.createConsumer(partitions, Map.of())) {
-                    assertThat(pollRecords(consumer, 6)).hasSize(6);
-                }
-                admin.deleteTopics(List.of(topic)).all().get();
-                admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1)))
-                        .all()
-                        .get();
-                input.write("\n" + lines);
-            }
-            assertThat(kcat.waitFor()).as("exit code of kcat").isZero();
-            assertThat(producer.send(createRecord(partitions.getFirst(), "new"))
-                            .get()
-                            .offset())
-                    .isEqualTo(6);
-        } finally {
-            kcat.destroyForcibly();
-        }
-    }
-
-    @Test
     void concurrentCreationsLeaveOneTopic() throws Exception {
         List<Admin> admins = Stream.generate(clients::createAdmin).limit(4).toList();
         List<CompletableFuture<Boolean>> results = admins.stream()

@@ -17,9 +17,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.InvalidRequiredAcksException;
-import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.errors.UnknownProducerIdException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -33,8 +31,6 @@ import org.apache.kafka.common.requests.ApiError;
 record ProduceHandler(BrokerContext context) {
     /** The futures and the queue entry of one batch. */
     private static final int BATCH_STATE_BYTES = 1024;
-
-    private static final String JAVA_CLIENT_NAME = "apache-kafka-java";
 
     CompletableFuture<Optional<ApiMessage>> handleRequest(Request request) {
         ProduceRequestData body = request.parseBody(ProduceRequestData::new);
@@ -66,10 +62,7 @@ record ProduceHandler(BrokerContext context) {
                                         .setLogAppendTimeMs(receipt.logAppendTimeMillis())
                                 : setError(
                                         answer,
-                                        context.mapPartitionFailure(
-                                                request,
-                                                topic.name(),
-                                                adaptToClient(request, Futures.unwrap(failure))))));
+                                        context.mapPartitionFailure(request, topic.name(), Futures.unwrap(failure)))));
             }
         }
         CompletableFuture<Void> completion = CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
@@ -137,18 +130,5 @@ record ProduceHandler(BrokerContext context) {
         return answer.setErrorCode(error.error().code())
                 .setErrorMessage(error.message())
                 .setBaseOffset(-1);
-    }
-
-    /**
-     * An unknown producer has either had its first batch refused, or outlived its topic. librdkafka recovers from the latter only
-     * after {@code UNKNOWN_PRODUCER_ID}. The Java client would then renumber a first batch that is still in flight, but tells
-     * the two cases apart after {@code OUT_OF_ORDER_SEQUENCE_NUMBER}.
-     */
-    private static Throwable adaptToClient(Request request, Throwable failure) {
-        String softwareName = request.getSession().softwareName();
-        return failure instanceof UnknownProducerIdException
-                        && (softwareName.isEmpty() || softwareName.equals(JAVA_CLIENT_NAME))
-                ? new OutOfOrderSequenceException(failure.getMessage())
-                : failure;
     }
 }

@@ -87,7 +87,7 @@ final class Decompressor implements AutoCloseable {
         int type = batch.getAttributes() & BatchView.COMPRESSION_MASK;
         return switch (type) {
             case NONE -> new ByteBufInputStream(records);
-            case GZIP -> new GZIPInputStream(new ByteBufInputStream(records), GZIP_BUFFER_BYTES);
+            case GZIP -> new GzipInput(records);
             case SNAPPY -> new SnappyInput(records);
             case LZ4 -> openLz4(records.nioBuffer());
             case ZSTD -> openZstd(records);
@@ -148,6 +148,30 @@ final class Decompressor implements AutoCloseable {
         if (block != null) {
             memory.releaseBuffer(block);
             block = null;
+        }
+    }
+
+    /** Refuses empty members. The JDK recurses for each, so many would overflow the stack here and in a consumer. */
+    private static final class GzipInput extends GZIPInputStream {
+        /** A read at the end of a member continues in the next. */
+        private static final int MAX_READ_DEPTH = 2;
+
+        private int readDepth;
+
+        GzipInput(ByteBuf records) throws IOException {
+            super(new ByteBufInputStream(records), GZIP_BUFFER_BYTES);
+        }
+
+        @Override
+        public int read(byte[] target, int index, int maxLength) throws IOException {
+            try {
+                if (++readDepth > MAX_READ_DEPTH) {
+                    throw new IOException("a gzip member is empty");
+                }
+                return super.read(target, index, maxLength);
+            } finally {
+                readDepth--;
+            }
         }
     }
 

@@ -10,6 +10,7 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -168,6 +169,10 @@ public final class Partition {
                     && state != null
                     && durable.tail().endOffset() < state.tail().endOffset()) {
                 return;
+            }
+            if (durable == null || state == null || durable.segmentId() != state.segmentId()) {
+                // The name may now belong to a restored segment, whose batches have other positions.
+                Arrays.fill(cachedOffsets, 0);
             }
             state = durable;
             notified = List.copyOf(waiters);

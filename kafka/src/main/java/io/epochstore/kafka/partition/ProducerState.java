@@ -9,7 +9,6 @@ import java.util.stream.LongStream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
-import org.apache.kafka.common.errors.UnknownProducerIdException;
 
 /**
  * The latest batches of an idempotent producer in one partition, by which its retries are recognized.
@@ -66,10 +65,6 @@ record ProducerState(long epoch, List<StoredBatch> batches) {
         if (batch.getProducerEpoch() < epoch) {
             return Optional.of(new InvalidProducerEpochException("producer %d has epoch %d, but its current one is %d"
                     .formatted(batch.getProducerId(), batch.getProducerEpoch(), epoch)));
-        }
-        if (batches.isEmpty() && batch.getBaseSequence() != 0) {
-            return Optional.of(new UnknownProducerIdException("producer %d sent sequence %d, but has stored no batch"
-                    .formatted(batch.getProducerId(), batch.getBaseSequence())));
         }
         // Sequences wrap from Integer.MAX_VALUE to 0.
         int expectedSequence = batch.getProducerEpoch() > epoch

@@ -2,7 +2,6 @@ package io.epochstore.kafka.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import io.epochstore.server.listener.ExtensionConnection;
 import io.epochstore.server.security.Caller;
@@ -10,7 +9,6 @@ import io.epochstore.server.security.Permission;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -26,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class Handshake {
     private static final String MECHANISM = "PLAIN";
     private static final String METHOD_NAME = "a Kafka connection";
-    private static final int MAX_NAME_LENGTH = 64;
 
     private enum State {
         INITIAL,
@@ -38,7 +35,6 @@ final class Handshake {
     private final ExtensionConnection connection;
     private State state = State.INITIAL;
     private @Nullable Caller caller;
-    private String softwareName = "";
 
     Handshake(ExtensionConnection connection) {
         this.connection = connection;
@@ -70,22 +66,13 @@ final class Handshake {
             case SASL_HANDSHAKE ->
                 selectMechanism(prefix.parseBody(reader, SaslHandshakeRequestData::new), prefix.version());
             case SASL_AUTHENTICATE -> authenticateToken(prefix.parseBody(reader, SaslAuthenticateRequestData::new));
-            default -> describeVersions(prefix, reader);
+            default ->
+                SupportedApi.describeVersions()
+                        .setErrorCode((prefix.api().supportsVersion(prefix.version())
+                                        ? Errors.NONE
+                                        : Errors.UNSUPPORTED_VERSION)
+                                .code());
         };
-    }
-
-    /** Returns the name of the client's library, or an empty string if it has stated none. */
-    String getSoftwareName() {
-        return softwareName;
-    }
-
-    private ApiMessage describeVersions(RequestPrefix prefix, RequestReader reader) {
-        if (!prefix.api().supportsVersion(prefix.version())) {
-            return SupportedApi.describeVersions().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
-        }
-        softwareName = Ascii.truncate(
-                prefix.parseBody(reader, ApiVersionsRequestData::new).clientSoftwareName(), MAX_NAME_LENGTH, "");
-        return SupportedApi.describeVersions();
     }
 
     /** A node without TLS offers no mechanism, so that no client sends it a token. */

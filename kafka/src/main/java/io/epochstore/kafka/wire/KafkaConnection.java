@@ -247,7 +247,6 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         inputMemory = new ChargedMemory(allocator, memory.openRequestAccount());
         session = new Session(
                 caller,
-                handshake.getSoftwareName(),
                 memory,
                 new ChargedMemory(allocator, memory.openRequestAccount()),
                 new ChargedMemory(allocator, memory.openResponseAccount()),
@@ -337,7 +336,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
             } catch (ProtocolViolationException | ApiException refusal) {
                 channel.flush();
                 abortConnection(String.valueOf(refusal.getMessage()));
-            } catch (RuntimeException defect) {
+            } catch (RuntimeException | Error defect) {
                 LOG.error("A Kafka request from {} failed unexpectedly", channel.remoteAddress(), defect);
                 abortConnection(defect.toString());
             }

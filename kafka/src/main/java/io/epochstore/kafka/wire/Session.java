@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 /**
  * The caller of an authenticated connection, and its accounts in the node's budgets.
  *
- * @param softwareName the library that the client has stated, or an empty string
  * @param requests for request frames and their decompression
  * @param responses for encoded responses other than records
  * @param deliveries for stored records
@@ -20,7 +19,6 @@ import java.util.stream.Stream;
  */
 public record Session(
         Caller caller,
-        String softwareName,
         CallMemory memory,
         ChargedMemory requests,
         ChargedMemory responses,

@@ -11,6 +11,8 @@ import io.epochstore.server.memory.EvictingBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -18,6 +20,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
+import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.ApiException;
@@ -99,6 +102,23 @@ class BatchValidatorTest {
         byte[] excessive = encodeBatch(Compression.of(type).build(), 65, 1 << 20);
 
         assertThatThrownBy(() -> validateBatch(excessive)).isInstanceOf(RecordTooLargeException.class);
+    }
+
+    @Test
+    void refusesManyEmptyGzipMembers() throws IOException {
+        byte[] batch = encodeBatch(Compression.gzip().build(), 1, 1);
+        var output = new ByteArrayOutputStream();
+        output.write(batch, 0, BatchView.HEADER_BYTES);
+        for (int count = 0; count < 50_000; count++) {
+            new GZIPOutputStream(output).close();
+        }
+        output.write(batch, BatchView.HEADER_BYTES, batch.length - BatchView.HEADER_BYTES);
+        byte[] extended = output.toByteArray();
+        ByteBuffer.wrap(extended).putInt(Long.BYTES, extended.length - Long.BYTES - Integer.BYTES);
+
+        assertThatThrownBy(() -> validateBatch(fixChecksum(extended)))
+                .isInstanceOf(InvalidRecordException.class)
+                .hasMessageContaining("member is empty");
     }
 
     @Test
