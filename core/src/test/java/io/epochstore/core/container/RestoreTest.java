@@ -20,10 +20,12 @@ import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.recovery.SkippedEpochs;
 import io.epochstore.core.simulation.SimulatedBuckets;
+import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.simulator.StoreRequest;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -35,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The import of copies that other tools have made, whose objects may be of different ages. */
 class RestoreTest {
     private static final BucketLayout LAYOUT = BucketLayout.of(1);
+    private static final String LOST_BYTE = "?";
 
     private static boolean isInFormatBucket(String key) {
         return LAYOUT.locate(key) == 0;
@@ -104,10 +107,39 @@ class RestoreTest {
         return container;
     }
 
-    private static void assertStartsWith(TestCluster cluster, Container container, String expected) {
+    /** Returns the whole content of the segment, with {@link #LOST_BYTE} for each byte that fsck lists as lost. */
+    private static String readWithLostRanges(TestCluster cluster, Container container) {
         SegmentInfo segment = cluster.await(container.getSegmentInfo("truck"));
-        assertThat(cluster.readText(container, segment.segmentId(), 0, expected.length()))
-                .isEqualTo(expected);
+        var text = new StringBuilder();
+        for (FsckReport.LostRange range : cluster.runFsck().lostRanges()) {
+            text.append(cluster.readText(
+                    container, segment.segmentId(), text.length(), range.startOffset() - text.length()));
+            text.append(LOST_BYTE.repeat(Math.toIntExact(range.endOffset() - range.startOffset())));
+        }
+        text.append(cluster.readText(container, segment.segmentId(), text.length(), segment.length() - text.length()));
+        return text.toString();
+    }
+
+    /** Compares all bytes before and after the end of any suspension, two appends and a takeover. Then runs fsck. */
+    private static void assertOnlyNewAppendsFollow(
+            TestCluster cluster, SimulatedBuckets buckets, Container container, String expected) {
+        assertThat(readWithLostRanges(cluster, container)).isEqualTo(expected);
+        Container owner = container;
+        if (cluster.await(container.getSegmentInfo("truck")).suspended()) {
+            container.close();
+            cluster.reopenSuspendedSegments(buckets);
+            owner = cluster.openContainer("reopened");
+        }
+        TestCluster.Writer writer = cluster.openWriter(
+                owner, cluster.await(owner.getSegmentInfo("truck")).segmentId(), new UUID(9, 9));
+        for (int sequence = 1; sequence <= 2; sequence++) {
+            cluster.append(owner, writer.newAppend(sequence, "new;"));
+        }
+        Container successor = cluster.openContainer("successor");
+        assertThat(readWithLostRanges(cluster, successor)).isEqualTo(expected + "new;new;");
+        owner.close();
+        cluster.await(successor.auditNow(Format.FIRST_EPOCH));
+        assertThat(cluster.runFsck().problems()).isEmpty();
     }
 
     private static ContainerException assertDiverged(
@@ -125,9 +157,10 @@ class RestoreTest {
 
             Container container = importAndRepair(cluster, buckets);
 
-            assertStartsWith(cluster, container, "restored;");
             var _ = assertDiverged(cluster, container, writer);
             assertThat(container.getStatus().epoch()).isGreaterThan(Format.MIN_HISTORY_EPOCH_GAP);
+            // The log of sequences 2 and 3 was collected, and the copy lacks their pack.
+            assertOnlyNewAppendsFollow(cluster, buckets, container, "restored;" + LOST_BYTE.repeat(8) + "old;old;");
         });
     }
 
@@ -150,7 +183,8 @@ class RestoreTest {
             owner.close();
             restore.run();
 
-            assertStartsWith(cluster, importAndRepair(cluster, buckets), "restored;");
+            String expected = "restored;" + LOST_BYTE.repeat(76 * "old;".length()) + "old;".repeat(3);
+            assertOnlyNewAppendsFollow(cluster, buckets, importAndRepair(cluster, buckets), expected);
         });
     }
 
@@ -177,10 +211,14 @@ class RestoreTest {
                 cluster.append(successor, writer.newAppend(4, "later;"));
             }
             cluster.await(successor.collectNow());
+            String successorPackPrefix = "/E" + successor.getStatus().epoch() + "/pack/";
             successor.close();
             restore.run();
 
-            assertStartsWith(cluster, importAndRepair(cluster, buckets), "restored;".repeat(3));
+            // The copy has the successor's pack only if that was placed in the chunk bucket.
+            String expected = "restored;".repeat(3)
+                    + (cluster.findKeys(successorPackPrefix).isEmpty() ? "" : "later;");
+            assertOnlyNewAppendsFollow(cluster, buckets, importAndRepair(cluster, buckets), expected);
         });
     }
 
@@ -203,7 +241,7 @@ class RestoreTest {
 
             Container container = importAndRepair(cluster, buckets);
 
-            assertStartsWith(cluster, container, hasBytes ? "restored;" : "");
+            assertOnlyNewAppendsFollow(cluster, buckets, container, hasBytes ? "restored;" : "");
         });
     }
 
@@ -220,7 +258,7 @@ class RestoreTest {
             owner.close();
             restore.run();
 
-            assertStartsWith(cluster, importAndRepair(cluster, buckets), "restored;later;");
+            assertOnlyNewAppendsFollow(cluster, buckets, importAndRepair(cluster, buckets), "restored;later;");
         });
     }
 
@@ -239,7 +277,7 @@ class RestoreTest {
             successor.close();
             restore.run();
 
-            assertStartsWith(cluster, importAndRepair(cluster, buckets), "restored;");
+            assertOnlyNewAppendsFollow(cluster, buckets, importAndRepair(cluster, buckets), "restored;");
         });
     }
 
@@ -344,7 +382,7 @@ class RestoreTest {
             cluster.await(owner.handOff());
             buckets.loseBucket(3);
 
-            assertStartsWith(cluster, importCopy(cluster), "restored;");
+            assertOnlyNewAppendsFollow(cluster, buckets, importCopy(cluster), "restored;");
         });
     }
 
@@ -366,7 +404,7 @@ class RestoreTest {
             buckets.restoreBucket();
             cluster.await(imported);
 
-            assertStartsWith(cluster, cluster.openContainer("restored"), "restored;");
+            assertOnlyNewAppendsFollow(cluster, buckets, cluster.openContainer("restored"), "restored;");
         });
     }
 

@@ -202,6 +202,13 @@ final class TestCluster {
         runRepair(buckets, RepairOptions.DEFAULT.withDecision(new Decision.Adopt(_ -> true)));
     }
 
+    void reopenSuspendedSegments(SimulatedBuckets buckets) {
+        runRepair(
+                buckets,
+                RepairOptions.DEFAULT.withDecision(
+                        new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false)));
+    }
+
     private void runRepair(SimulatedBuckets buckets, RepairOptions options) {
         ObjectStore objects = store.connect("repair", environment, allocator);
         MonitoredBuckets directory = buckets.openDirectory(objects, environment);

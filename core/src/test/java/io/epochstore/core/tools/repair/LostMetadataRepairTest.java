@@ -205,6 +205,7 @@ class LostMetadataRepairTest {
             assertThat(fixture.repairOnce().lostRanges()).isEmpty();
 
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaaabbbb");
+            fixture.assertWritableAfterReopening("aaaabbbb");
         });
     }
 

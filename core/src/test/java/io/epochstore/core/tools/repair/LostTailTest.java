@@ -524,6 +524,7 @@ class LostTailTest {
             cluster.waitForState(fixture.owner, ContainerStatus.State.SERVING);
             assertThat(fixture.getInfo().name()).isEqualTo("truck");
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
+            fixture.assertWritableAfterReopening("aaabbb");
         });
     }
 
@@ -554,6 +555,7 @@ class LostTailTest {
             assertThat(report.lostAndFound()).isEmpty();
             assertThat(fixture.getInfo()).returns("truck", SegmentInfo::name).returns(false, SegmentInfo::sealed);
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaa".repeat(4) + "bbb");
+            fixture.assertWritableAfterReopening("aaa".repeat(4) + "bbb");
         });
     }
 

@@ -17,7 +17,11 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.tools.fsck.FsckReport;
 import java.util.ArrayList;
@@ -128,7 +132,7 @@ final class RepairChecker {
                 assertThat(reports)
                         .as("unreported loss of segment %s", segment.segmentId)
                         .anyMatch(RepairReport::segmentsMayBeMissing);
-                assertThat(isDescribedByDamage(segment) || damage.size() > 1)
+                assertThat(isDescribedByDamage(segment))
                         .as("excess loss of segment %s", segment.segmentId)
                         .isTrue();
             }
@@ -165,14 +169,34 @@ final class RepairChecker {
                     .returns((long) segment.startOffset, SegmentInfo::startOffset)
                     .returns(segment.retention, SegmentInfo::retention);
         } else {
-            assertThat(damage.size() > 1 || damage.getFirst().metadata())
+            assertThat(damage.stream().anyMatch(InjectedDamage::metadata) || hasConsecutiveDamagedRecords())
                     .as("excess suspension of %s", info)
                     .isTrue();
+            if (segment.deleted
+                    || !info.name().equals(segment.name)
+                    || info.startOffset() != segment.startOffset
+                    || info.length() != segment.content.length()) {
+                // Several losses together can hide a deletion that only the absence of rows proved.
+                assertThat(isDescribedByDamage(segment) || (segment.deleted && damage.size() > 1))
+                        .as("excess loss of the deletion, name, truncation or tail of %s", info)
+                        .isTrue();
+            }
             assertThatThrownBy(() -> cluster.await(owner.container().truncateSegment(segment.segmentId, info.length())))
                     .isInstanceOfSatisfying(
                             ContainerException.class,
                             refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.SEGMENT_SUSPENDED));
         }
+    }
+
+    /** Each record is repeated by the next one, and an epoch record by slot 1 of its journal. */
+    private boolean hasConsecutiveDamagedRecords() {
+        List<ChunkKey> keys = Lists.transform(damage, InjectedDamage::key);
+        return keys.stream()
+                .anyMatch(key -> key instanceof JournalKey slot
+                        && keys.contains(
+                                slot.offset() == JournalState.FIRST_SLOT
+                                        ? new EpochKey(slot.containerId(), slot.epoch())
+                                        : slot.withOffset(slot.offset() - 1)));
     }
 
     private void checkBytes(ModelSegment segment, SegmentInfo info) {
@@ -203,6 +227,9 @@ final class RepairChecker {
     private void checkResolvedSegment(ModelSegment segment, SegmentInfo before) {
         SegmentInfo info = cluster.await(owner.container().getSegmentInfo(before.name()));
         assertThat(info.suspended()).isFalse();
+        assertThat(info.retention())
+                .as("outdated retention of %s", info)
+                .isEqualTo(before.suspended() ? RetentionPolicy.KEEP_ALL : segment.retention);
         // A fenced owner may have completed the upload of lost bytes meanwhile, also of an unacknowledged append.
         if (findReportedSuspension(segment) == Suspension.APPENDS && info.length() > before.length()) {
             segment.resolvePendingAppend(info.length());

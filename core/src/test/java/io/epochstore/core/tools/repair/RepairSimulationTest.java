@@ -60,7 +60,7 @@ class RepairSimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {2, 8700})
+    @ValueSource(longs = {2, 3, 8700})
     void losesOnlyWhatTheDamagedObjectHeldWithAReplicatedLog(long seed) {
         damageEachObject(
                 seed, RepairCluster.Layout.REPLICATED_LOG, "/", UnaryOperator.identity(), UnaryOperator.identity());
@@ -239,16 +239,22 @@ class RepairSimulationTest {
                 .contains("neither served, nor discarded, nor in lost+found");
     }
 
-    /** The symptom depends on what the unfenced owner does first, so the same seed must pass with the fences. */
+    /** The symptom depends on the damaged object, so the suppressed failures count too. The seed must pass with the fences. */
     @Test
     void checkFailsIfTheRepairDoesNotFence() {
         BiConsumer<Long, UnaryOperator<ObjectStore>> runSeed = (seed, storeDecorator) -> damageEachObject(
                 seed, RepairCluster.Layout.DEFAULT, "/table/", storeDecorator, UnaryOperator.identity());
         OptionalLong failingSeed = LongStream.range(0, MAX_SEEDS_TO_FIND_A_DEFECT)
-                .filter(seed -> catchThrowable(() -> runSeed.accept(seed, DefectiveView::dropSealsAndFences)) != null)
+                .filter(seed -> {
+                    Throwable failure = catchThrowable(() -> runSeed.accept(seed, DefectiveView::dropSealsAndFences));
+                    return failure != null
+                            && Throwables.getStackTraceAsString(failure).contains("[request to a fenced owner]");
+                })
                 .findFirst();
 
-        assertThat(failingSeed).isPresent();
+        assertThat(failingSeed)
+                .as("seed in which an unfenced owner accepts a request")
+                .isPresent();
         runSeed.accept(failingSeed.orElseThrow(), UnaryOperator.identity());
     }
 
@@ -297,6 +303,7 @@ class RepairSimulationTest {
             }
         });
         failures.values().stream().findFirst().ifPresent(failure -> {
+            failures.values().stream().skip(1).forEach(failure::addSuppressed);
             throw failure;
         });
     }

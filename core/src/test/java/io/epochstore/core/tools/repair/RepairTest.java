@@ -125,6 +125,18 @@ class RepairTest {
             commitDecision(new Decision.Adopt(_ -> true));
         }
 
+        /** Ends all suspensions, and requires that "ccc" is then appended directly after {@code expectedText}. */
+        void assertWritableAfterReopening(String expectedText) {
+            commitDecision(new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false));
+            long reopenedId =
+                    cluster.await(owner.container().getSegmentInfo("truck")).segmentId();
+            assertThat(appendWithNewWriter(reopenedId, "ccc")).isEqualTo(expectedText.length());
+            assertThat(cluster.readText(owner.container(), reopenedId, 0, Long.MAX_VALUE))
+                    .isEqualTo(expectedText + "ccc");
+            collectGarbage();
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        }
+
         RepairReport commitDecision(Decision decision) {
             List<RepairReport> reports = cluster.commitDecision(decision);
             assertThat(reports).hasSize(1);
@@ -281,6 +293,7 @@ class RepairTest {
             fixture.collectGarbage();
             assertThat(fixture.readText(0, Long.MAX_VALUE)).isEqualTo("aaabbb");
             assertThat(cluster.runFsck().problems()).isEmpty();
+            fixture.assertWritableAfterReopening("aaabbb");
         });
     }
 

@@ -15,6 +15,7 @@ import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.PinSelector;
 import io.epochstore.core.history.IdRenewal;
 import io.epochstore.core.history.NewHistory;
+import io.epochstore.core.recovery.SkippedEpochs;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -198,6 +199,43 @@ class RestoredStoreRepairTest {
         }
     }
 
+    /** Formats 4 and 5 continued a restored store in the same history. The discarded pack is of the restored or the skipped epoch. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "1, true", "2, true"})
+    void chunkFromBeforeASkippedEpochReplacesNoLaterBytes(int discardedEpoch, boolean damagesSkippedRecord) {
+        RepairTest.runScenario((cluster, fixture) -> {
+            restoreWithSkippedEpoch(fixture, discardedEpoch);
+            appendToTruck(fixture, "bbb");
+            fixture.collectGarbage();
+            fixture.owner.process().kill();
+            fixture.damageObject(
+                    cluster.recoverVersion()
+                            .metadata()
+                            .scanAllExtents()
+                            .toList()
+                            .getLast()
+                            .chunk()
+                            .format(),
+                    InjectedDamage.Kind.DELETE);
+            if (damagesSkippedRecord) {
+                fixture.damageObject("c3/epoch/E2", InjectedDamage.Kind.FLIP_LAST_BYTE);
+            }
+
+            RepairReport report = fixture.repairOnce();
+
+            assertThat(report.lostRanges())
+                    .singleElement()
+                    .returns(3L, FsckReport.LostRange::startOffset)
+                    .returns(6L, FsckReport.LostRange::endOffset);
+            assertThat(report.lostAndFound())
+                    .singleElement()
+                    .returns(LostAndFoundRow.Reason.UNPROVED_POSITION, FsckReport.LostAndFoundEntry::reason);
+            assertThat(getTruck(fixture).length()).isEqualTo(6);
+            assertThat(readTruck(fixture, 0, 3)).isEqualTo("aaa");
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
     @Test
     void lossOfTheTablesRestoresNoSegmentOfADiscardedHistory() {
         RepairTest.runScenario((cluster, fixture) -> {
@@ -370,6 +408,15 @@ class RestoredStoreRepairTest {
         IntStream.range(1, discardedEpoch).forEach(_ -> fixture.replaceOwner());
         restoreStore(fixture, older, appendAndBackUp(fixture, discardedText));
         return importConsistentCopy(fixture);
+    }
+
+    /** Restores "aaa" beside a later pack of {@code discardedEpoch}, and skips epoch 2 as a node of format 5 did. */
+    private static void restoreWithSkippedEpoch(RepairTest.Fixture fixture, int discardedEpoch) {
+        Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+        IntStream.range(1, discardedEpoch).forEach(_ -> fixture.replaceOwner());
+        restoreStore(fixture, older, appendAndBackUp(fixture, "######"));
+        SkippedEpochs.skipEpochs(fixture.cluster.openStore(), fixture.cluster.environment, 2, /* completes= */ true);
+        fixture.replaceOwner();
     }
 
     /** Commits the import as a node does, and returns its first epoch. */
