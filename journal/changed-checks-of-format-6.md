@@ -14,3 +14,8 @@ Two models that had written none of the changes compared the tests with those of
 | Repair | `RepairSimulationTest` | The second repair precedes the late writes of paused owners, and the model accepts a fenced owner's late, unacknowledged append |
 | Repair | `RestoredStoreRepairTest` | The sweep over lost journal records is gone |
 | Compaction | `failingGetsOfOneContainerStopNoCompactionOfAnother` | The blocked request may end with a retryable refusal. The old test failed at 9b870776 too once it had 12 seeds |
+| Repair | `RepairChecker` | Consecutive damaged journal or epoch records also excuse a needless suspension |
+| Repair | `checkFailsIfTheRepairDoesNotFence` | Its injected defect also omits the fences |
+
+The review found more in the repair's tests, which were then made as strict as before: a dropped seed, the checker's other bounds, comparisons of only a
+prefix, the appends after a lost journal, and the lack of any repair of a store with skipped epochs. The restored checks found no fault.
