@@ -32,5 +32,8 @@ At 1acd9e17, 5,500 seeds with one log bucket had 151,666 takeovers, and 5,500 wi
 
 At 3b4faa7b, seed 776 of 1,000 failed `StallsAreBounded` with a call of 11.4 s. A container had stalled for 6 s on a node whose log PUTs failed, and was failed over.
 17 ms after it opened, it was moved back to that node, and stalled again. Placement avoids a suspect, so we infer that the simulated operator requested the move.
-`container move` refuses only a node that is excluded as slow, and a suspect is known only to the controller. This is **open**: later commits shift the seeds, and
-nothing was fixed.
+At 4fd9993c, seed 637 failed in the same way with 14 s, after a move back 3 ms later.
+
+Both moves evidently had waited for the container to settle, and both calls opened a writer, which takes two attempts and did not fit in the 200 ms before the handoff.
+A move that has waited now lets the new owner serve for 1 s first. Refusing the target was not built: a suspect is known only to the controller, and in
+seed 637 there was no trial. Seeds 1 to 1,000 pass with the change. A new request that arrives just after a takeover can still return a container to a faulty node.

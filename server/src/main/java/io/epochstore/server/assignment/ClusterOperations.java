@@ -23,6 +23,9 @@ import java.util.function.Supplier;
  * {@link CoordinationException} if it does not complete.
  */
 public final class ClusterOperations {
+    /** How long a new owner serves before a move that waited for it starts. Opening a writer takes two round trips to the store. */
+    private static final Duration BACKLOG_DRAIN_TIME = Duration.ofSeconds(1);
+
     private static final Duration COMPLETION_TIMEOUT = Duration.ofSeconds(25);
     private static final Duration REOPEN_TIMEOUT = Duration.ofSeconds(10);
 
@@ -45,6 +48,11 @@ public final class ClusterOperations {
         String description = "move of container " + containerId + " to node " + targetNodeId;
         Supplier<ClusterView> settledView =
                 () -> awaitView(description, view -> isSettled(view.getContainer(containerId)));
+        if (!isSettled(coordinator.getView().getContainer(containerId))) {
+            // Otherwise the requests that waited for one transition would also wait for this one, or for a faulty target.
+            var _ = settledView.get();
+            var _ = coordinator.awaitView(view -> !isSettled(view.getContainer(containerId)), BACKLOG_DRAIN_TIME);
+        }
         coordinator.updateAssignment(settledView, assignment -> {
             if (assignment.getContainers(containerId).getOwner() != target) {
                 checkVersion(
