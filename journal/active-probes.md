@@ -91,3 +91,9 @@ In the cluster simulation, which has no CPU time, an append stalls for under 4 s
 | 30 | 48 | 11,649 | 2,312 | 1,880 | 35 |
 | 4 | 18 | 8,536 | 1,236 | 1,103 | 12 |
 | 2 | 12 | 9,060 | 1,305 | 1,965 | 11 |
+
+## A returning zone failed over healthy nodes
+
+Once other changes had shifted its seeds, `ZoneScenarioTest` showed a node of the lost zone claiming the controller's role 2 ms after it was live again. It then failed over
+two healthy nodes, which had been silent for it only during its own partition. A member that has just become live now waits for the same grace period as after a change
+of the controller, in which its peers' answers arrive.

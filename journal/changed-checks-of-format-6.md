@@ -19,3 +19,6 @@ Two models that had written none of the changes compared the tests with those of
 
 The review found more in the repair's tests, which were then made as strict as before: a dropped seed, the checker's other bounds, comparisons of only a
 prefix, the appends after a lost journal, and the lack of any repair of a store with skipped epochs. The restored checks found no fault.
+
+One later change has had no review. `SubscriptionBufferTest` required that a long replay gets exactly half a buffer, which depends on the order of two GETs. It now requires
+that of the minimum over six seeds, and its scenarios pin their container.

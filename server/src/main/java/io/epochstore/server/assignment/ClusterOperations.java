@@ -49,7 +49,8 @@ public final class ClusterOperations {
         Supplier<ClusterView> settledView =
                 () -> awaitView(description, view -> isSettled(view.getContainer(containerId)));
         if (!isSettled(coordinator.getView().getContainer(containerId))) {
-            // Otherwise the requests that waited for one transition would also wait for this one, or for a faulty target.
+            // Otherwise the requests that waited for one transition would also wait for this one, or for a faulty
+            // target.
             var _ = settledView.get();
             var _ = coordinator.awaitView(view -> !isSettled(view.getContainer(containerId)), BACKLOG_DRAIN_TIME);
         }

@@ -39,6 +39,7 @@ final class Election {
     private final Timer gracePeriod = new Timer();
 
     private long observedController;
+    private boolean wasLive = true;
 
     Election(MembershipPolicy membership) {
         this.membership = membership;
@@ -93,7 +94,12 @@ final class Election {
     }
 
     void observeController(Observation cluster) {
-        if (cluster.getController() != observedController) {
+        // A member that returns from a partition still holds the silences of that partition.
+        boolean isLive = cluster.view().getLiveMembers().stream()
+                .anyMatch(entry -> entry.getMember().getIncarnation() == cluster.self());
+        boolean hasReturned = isLive && !wasLive;
+        wasLive = isLive;
+        if (hasReturned || cluster.getController() != observedController) {
             observedController = cluster.getController();
             gracePeriod.extendDeadline(
                     ClusterAgent.TICK_INTERVAL.multipliedBy(FailureDetector.SILENCE_TICKS), cluster.nowNanos());

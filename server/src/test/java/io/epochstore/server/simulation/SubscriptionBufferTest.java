@@ -2,6 +2,7 @@ package io.epochstore.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.server.rpc.read.SubscriptionSink;
 import io.epochstore.server.rpc.read.SubscriptionStream;
@@ -9,11 +10,13 @@ import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,26 +32,37 @@ final class SubscriptionBufferTest {
 
     @Test
     void resumedLiveSubscriptionsHaveOneBufferBeyondThoseOfShortReplays() {
-        runScenario(client -> {
-            List<Long> liveIds = LongStream.range(0, 50).boxed().toList();
-            client.startSubscriptions(liveIds, 0, 1);
-            client.appendBytes(SHORT_REPLAY_BYTES);
-            client.drainStream();
-            client.startSubscriptions(SHORT_REPLAY_IDS, 0, Long.MAX_VALUE);
-            assertThat(client.countBytes(liveIds)).isEqualTo(liveIds.size());
-            assertThat(client.countBytes(SHORT_REPLAY_IDS))
-                    .isBetween(2 * BUFFER_BYTES, 2 * (BUFFER_BYTES + SHORT_REPLAY_BYTES));
+        runScenario(
+                /* seed= */ 0, client -> {
+                    List<Long> liveIds = LongStream.range(0, 50).boxed().toList();
+                    client.startSubscriptions(liveIds, 0, 1);
+                    client.appendBytes(SHORT_REPLAY_BYTES);
+                    client.drainStream();
+                    client.startSubscriptions(SHORT_REPLAY_IDS, 0, Long.MAX_VALUE);
+                    assertThat(client.countBytes(liveIds)).isEqualTo(liveIds.size());
+                    assertThat(client.countBytes(SHORT_REPLAY_IDS))
+                            .isBetween(2 * BUFFER_BYTES, 2 * (BUFFER_BYTES + SHORT_REPLAY_BYTES));
 
-            client.removeLimits(liveIds);
+                    client.removeLimits(liveIds);
 
-            assertThat(client.countBytes(liveIds))
-                    .isBetween(BUFFER_BYTES - SHORT_REPLAY_BYTES, BUFFER_BYTES + SHORT_REPLAY_BYTES);
-        });
+                    assertThat(client.countBytes(liveIds))
+                            .isBetween(BUFFER_BYTES - SHORT_REPLAY_BYTES, BUFFER_BYTES + SHORT_REPLAY_BYTES);
+                });
     }
 
     @Test
     void longReplayGetsHalfABufferAlthoughShortReplaysRefillTheStream() {
-        runScenario(client -> {
+        List<Long> deliveredBytes = new ArrayList<>();
+        for (long seed = 0; seed < 6; seed++) {
+            runLongReplay(seed, deliveredBytes::add);
+        }
+
+        // The long replay gets more if its GET returns before the short ones have refilled the stream.
+        assertThat(Collections.min(deliveredBytes)).isEqualTo(1 + BUFFER_BYTES / 2);
+    }
+
+    private static void runLongReplay(long seed, LongConsumer onDeliveredBytes) {
+        runScenario(seed, client -> {
             List<Long> longReplayIds = List.of(0L);
             int appendCount = 20;
             for (int index = 0; index < appendCount; index++) {
@@ -61,15 +75,25 @@ final class SubscriptionBufferTest {
 
             client.drainStream();
 
-            assertThat(client.countBytes(longReplayIds)).isEqualTo(1 + BUFFER_BYTES / 2);
+            onDeliveredBytes.accept(client.countBytes(longReplayIds));
         });
     }
 
-    private static void runScenario(Consumer<SlowClient> scenario) {
-        ClusterSimulation.runScript(0, 2, run -> {
+    private static void runScenario(long seed, Consumer<SlowClient> scenario) {
+        ClusterSimulation.runScript(seed, 2, run -> {
+            // A requested move pins the container, which balancing could otherwise move during the scenario.
+            String owner = run.getFirstSegmentOwner();
+            String target = run.getCluster().getNodeHosts().stream()
+                    .filter(host -> !host.equals(owner))
+                    .findFirst()
+                    .orElseThrow();
+            int containerId = Routing.getContainerOfSegment(run.getWorkload().getFirstSegmentId());
+            run.getScheduler()
+                    .await(run.getWorkload()
+                            .startOperatorTask((client, scheduler) ->
+                                    scheduler.await(client.getAdmin().moveContainer(containerId, target))));
             var sink = new RecordingSink();
-            SubscriptionStream stream =
-                    run.getCluster().getNode(run.getFirstSegmentOwner()).openSubscriptionStream(sink);
+            SubscriptionStream stream = run.getCluster().getNode(target).openSubscriptionStream(sink);
             scenario.accept(new SlowClient(run, stream, sink));
             stream.close();
             assertThat(sink.unexpectedEvents).isEmpty();
