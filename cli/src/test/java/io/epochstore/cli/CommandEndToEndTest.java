@@ -530,7 +530,7 @@ class CommandEndToEndTest {
         }
     }
 
-    /** The stub returns the cluster record for every key, and denies access to the bucket's settings. */
+    /** The stub returns the cluster record for every key but those of a restore, and denies access to the bucket's settings. */
     private static CommandResult runNodeOnStubStore(int putStatusCode) throws IOException {
         byte[] clusterRecord;
         try (S3Stores stores = cluster.openStores()) {
@@ -546,6 +546,10 @@ class CommandEndToEndTest {
                             exchange.sendResponseHeaders(putStatusCode, -1);
                         } else if (exchange.getRequestURI().getQuery() != null) {
                             exchange.sendResponseHeaders(403, -1);
+                        } else if (exchange.getRequestURI().getPath().contains("/restore-")) {
+                            byte[] error = "<Error><Code>NoSuchKey</Code></Error>".getBytes(UTF_8);
+                            exchange.sendResponseHeaders(404, error.length);
+                            exchange.getResponseBody().write(error);
                         } else {
                             exchange.sendResponseHeaders(200, clusterRecord.length);
                             exchange.getResponseBody().write(clusterRecord);
