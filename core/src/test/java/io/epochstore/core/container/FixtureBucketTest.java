@@ -25,7 +25,9 @@ class FixtureBucketTest {
         "5, 2, false",
         "5, 2, true",
         "6, 2, false",
-        "6, 2, true"
+        "6, 2, true",
+        "7, 2, false",
+        "7, 2, true"
     })
     void storedBucketIsReadCompactedAndCollected(int formatVersion, int journalSealCount, boolean crashed) {
         runScenario(cluster -> {
