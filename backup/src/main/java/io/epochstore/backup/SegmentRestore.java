@@ -13,6 +13,7 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.format.metadata.TimeIndex;
 import io.epochstore.core.read.range.ExtentReader;
 import io.epochstore.runtime.Scheduler;
@@ -53,7 +54,10 @@ public final class SegmentRestore {
 
     private record PendingRead(Part part, CompletableFuture<byte[]> bytes) {}
 
-    /** {@code segment} is a row of {@code version}, which is part of {@code backup}. */
+    /**
+     * {@code segment} is a row of {@code version}, which is part of {@code backup}. It must not be suspended, since the copy would
+     * present its unproved length and retention policy as certain.
+     */
     public SegmentRestore(
             Backup backup,
             StoredVersion version,
@@ -61,6 +65,16 @@ public final class SegmentRestore {
             SegmentTarget target,
             Scheduler scheduler,
             Progress progress) {
+        if (segment.isSuspended()) {
+            throw new BackupFailedException(
+                    "segment '%s' was suspended in backup %s, because a repair could not prove its %s. Add --reopen to restore what is stored, without the retention policy"
+                            .formatted(
+                                    segment.name(),
+                                    backup.backupId(),
+                                    segment.suspension() == Suspension.APPENDS
+                                            ? "length or its metadata"
+                                            : "metadata"));
+        }
         this.version = version;
         this.segment = segment;
         this.target = target;

@@ -9,6 +9,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.protocol.Routing;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -96,6 +97,7 @@ class RepairEndToEndTest {
                     .textValue();
             assertThat(runCommand(0, "segment", "info", name, server)).contains("id=" + segmentId, "suspended=true");
             runCommand(ExitCodes.CONFLICT, "segment", "append", name, input, server);
+            verifyRestoreRequiresReopen(name, cluster.processes().getStoreUri(), server);
             runCommand(ExitCodes.NOT_FOUND, "repair", "resolve", "--reopen", "truck", store);
             runCommand(ExitCodes.INVALID_INPUT, "repair", "resolve", name, store);
             assertThat(runCommand(0, "repair", "resolve", "--reopen", name, store))
@@ -122,6 +124,20 @@ class RepairEndToEndTest {
             runCommand(0, "fsck", store);
             assertThat(runCommand(0, "inspect", "retention-pause/V2", store)).contains("paused: true");
         }
+    }
+
+    private static void verifyRestoreRequiresReopen(String suspendedName, String storeUri, String server) {
+        String repository = "--repository=" + StoreUri.parse(storeUri).appendPrefix("backups/");
+        runCommand(0, "backup", "create", repository, "--store=" + storeUri, server);
+        String segment = "--segment=" + suspendedName;
+
+        runCommand(ExitCodes.CONFLICT, "restore", repository, segment, "--as=copy", server);
+        runCommand(ExitCodes.NOT_FOUND, "segment", "info", "copy", server);
+
+        runCommand(0, "restore", repository, segment, "--as=copy", "--reopen", server);
+        assertThat(runCommand(0, "segment", "info", "copy", server))
+                .contains("length=10")
+                .doesNotContain("suspended");
     }
 
     private static void verifyCheckByContainer(String store, String missingKey, Path stateFile) throws IOException {

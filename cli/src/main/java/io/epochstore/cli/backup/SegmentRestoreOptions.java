@@ -14,6 +14,7 @@ import io.epochstore.client.EpochstoreClient;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.protocol.Routing;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +44,12 @@ final class SegmentRestoreOptions {
                     "Omit the retention policy, which would at once remove whatever has expired since the backup.")
     private boolean keepAll;
 
+    @Option(
+            names = "--reopen",
+            description =
+                    "Accept a segment that a repair had suspended, although it may lack appends. Its retention policy is omitted.")
+    private boolean reopen;
+
     private record Source(StoredVersion version, SegmentRow segment) {}
 
     void restoreSegments(
@@ -64,11 +71,7 @@ final class SegmentRestoreOptions {
                 var _ = copy.startReporter()) {
             Map<String, SegmentRestore> restores = new LinkedHashMap<>();
             for (Source source : sources) {
-                SegmentRow segment = keepAll
-                        ? source.segment().toBuilder()
-                                .replaceRetention(RetentionPolicy.KEEP_ALL)
-                                .build()
-                        : source.segment();
+                SegmentRow segment = applyOptions(source.segment());
                 restores.put(
                         Objects.requireNonNullElse(newName, segment.name()),
                         new SegmentRestore(
@@ -94,6 +97,17 @@ final class SegmentRestoreOptions {
                                         result.length()));
             });
         }
+    }
+
+    private SegmentRow applyOptions(SegmentRow segment) {
+        SegmentRow.Builder row = segment.toBuilder();
+        if (keepAll || segment.isSuspended()) {
+            row.replaceRetention(RetentionPolicy.KEEP_ALL);
+        }
+        if (reopen) {
+            row.setSuspension(Suspension.NONE);
+        }
+        return row.build();
     }
 
     private static Source findSegment(Repository repository, Backup backup, String name) {
