@@ -1,5 +1,6 @@
 package io.epochstore.cli;
 
+import io.epochstore.protocol.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -28,7 +29,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "epochstore",
         description = "Long-term storage for stream segments on an object store.",
-        version = "epochstore 0.2.0",
+        version = "epochstore " + Release.VERSION,
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = ScopeType.INHERIT)

@@ -1,5 +1,6 @@
 package io.epochstore.cli;
 
+import io.epochstore.cli.client.UndrainCommand;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
@@ -44,7 +45,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "node",
         description = "Run a node. SIGTERM hands off its containers before it exits.",
-        subcommands = DrainCommand.class)
+        subcommands = {DrainCommand.class, UndrainCommand.class})
 final class NodeCommand implements Callable<Integer> {
     private static final Duration ADMISSION_WARNING_INTERVAL = Duration.ofSeconds(15);
 

@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import io.epochstore.protocol.v1.UndrainNodeRequest;
+import java.util.List;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.AcceptRestoreRequest;
 import io.epochstore.protocol.v1.AdminResponse;
@@ -38,6 +40,10 @@ public final class AdminClient {
                     request.toBuilder().setExpectedVersion(version).build()));
     private static final UnaryMethod<DrainNodeRequest, AdminResponse> DRAIN = UnaryMethod.ofMutation(
                     AdminServiceGrpc.getDrainNodeMethod(), AdminResponse::getError)
+            .withVersionCheck(VersionCheck.ofOverwrite((request, version) ->
+                    request.toBuilder().setExpectedVersion(version).build()));
+    private static final UnaryMethod<UndrainNodeRequest, AdminResponse> UNDRAIN = UnaryMethod.ofMutation(
+                    AdminServiceGrpc.getUndrainNodeMethod(), AdminResponse::getError)
             .withVersionCheck(VersionCheck.ofOverwrite((request, version) ->
                     request.toBuilder().setExpectedVersion(version).build()));
     private static final UnaryMethod<SetRetentionPausedRequest, AdminResponse> SET_RETENTION_PAUSED =
@@ -111,9 +117,24 @@ public final class AdminClient {
 
     /** Moves all containers off a node, and excludes it from placement until it restarts. */
     public CompletableFuture<Void> drainNode(String nodeId) {
-        DrainNodeRequest request =
-                DrainNodeRequest.newBuilder().setNodeId(nodeId).build();
-        return sendCommand(() -> anyNode, DRAIN, request, maintenanceTimeout);
+        return drainNodes(List.of(nodeId));
+    }
+
+    /** Drains {@code nodeIds} together, so that no container moves from one of them to another. */
+    public CompletableFuture<Void> drainNodes(List<String> nodeIds) {
+        DrainNodeRequest.Builder request = DrainNodeRequest.newBuilder().addAllBatchNodeIds(nodeIds);
+        CompletableFuture<?>[] drains = nodeIds.stream()
+                .map(nodeId -> UnaryOperation.send(
+                        dispatcher, () -> anyNode, DRAIN, request.setNodeId(nodeId).build(), maintenanceTimeout))
+                .toArray(CompletableFuture<?>[]::new);
+        return dispatcher.getLoop().getCallbacks().toCallbackFuture(CompletableFuture.allOf(drains));
+    }
+
+    /** Lets a drained node receive containers again. */
+    public CompletableFuture<Void> undrainNode(String nodeId) {
+        UndrainNodeRequest request =
+                UndrainNodeRequest.newBuilder().setNodeId(nodeId).build();
+        return sendCommand(() -> anyNode, UNDRAIN, request, requestTimeout);
     }
 
     /** Pauses or resumes truncation by retention policies in the whole cluster. */

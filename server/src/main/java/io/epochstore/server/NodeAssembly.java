@@ -1,5 +1,6 @@
 package io.epochstore.server;
 
+import io.epochstore.server.assignment.NodeDrains;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
@@ -218,7 +219,7 @@ public final class NodeAssembly {
     public void drainContainers() {
         var operations = new ClusterOperations(context.coordinator());
         try {
-            operations.drainMember(context.self().getIncarnation());
+            new NodeDrains(context.coordinator()).drainBeforeExit(context.self().getIncarnation());
         } catch (CoordinationException failure) {
             LOG.warn("Stopping without a complete drain: {}", failure.getMessage());
         }

@@ -12,7 +12,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "cluster",
         description = "Inspect and operate a running cluster.",
-        subcommands = AcceptRestoreCommand.class)
+        subcommands = {AcceptRestoreCommand.class, CheckCommand.class})
 public final class ClusterCommands {
     @Command(
             name = "status",

@@ -47,7 +47,7 @@ final class ClusterStatusFormatter {
                                 ? summary
                                 : summary + "\nStore conflict: " + topology.getStoreConflict(),
                         formatTable(
-                                "NODE ADDRESS ZONE STATE WEIGHT CONTAINERS MB/S MEMORY_MB",
+                                "NODE ADDRESS ZONE STATE WEIGHT CONTAINERS MB/S MEMORY_MB VERSION FORMAT",
                                 Stream.concat(
                                         topology.getNodesList().stream().map(node -> createNodeRow(status, node)),
                                         topology.getFailedNodesList().stream()
@@ -129,7 +129,9 @@ final class ClusterStatusFormatter {
                 row,
                 report.getContainersCount(),
                 formatMegabytes(bytesPerSecond),
-                formatMegabytes(report.getMemoryUsedBytes()) + "/" + formatMegabytes(report.getMemoryBudgetBytes()));
+                formatMegabytes(report.getMemoryUsedBytes()) + "/" + formatMegabytes(report.getMemoryBudgetBytes()),
+                report.getVersion().isEmpty() ? "-" : report.getVersion(),
+                report.getVersion().isEmpty() ? "-" : report.getFormatVersion());
         return row;
     }
 

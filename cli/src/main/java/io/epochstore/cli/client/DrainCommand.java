@@ -1,5 +1,6 @@
 package io.epochstore.cli.client;
 
+import java.util.List;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.client.EpochstoreClient;
 import java.util.Map;
@@ -8,10 +9,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code epochstore node drain}. */
-@Command(name = "drain", description = "Move all containers off a node, and assign it none until it restarts.")
+@Command(name = "drain", description = "Move all containers off the nodes, and assign them none until they restart or are undrained.")
 public final class DrainCommand implements Runnable {
-    @Parameters(paramLabel = "NODE", description = "The node id.")
-    private String nodeId;
+    @Parameters(paramLabel = "NODE", arity = "1..*", description = "The node ids, which are drained together.")
+    private List<String> nodeIds;
 
     @Mixin
     private ConnectionOptions connection;
@@ -22,8 +23,9 @@ public final class DrainCommand implements Runnable {
     @Override
     public void run() {
         try (EpochstoreClient client = connection.connectClient()) {
-            client.getAdmin().drainNode(nodeId).join();
-            printer.printResult(Map.of("nodeId", nodeId), "Drained " + nodeId);
+            List<String> distinctIds = nodeIds.stream().distinct().toList();
+            client.getAdmin().drainNodes(distinctIds).join();
+            distinctIds.forEach(nodeId -> printer.printResult(Map.of("nodeId", nodeId), "Drained " + nodeId));
         }
     }
 }

@@ -23,7 +23,8 @@ final class AssignmentDeltas {
     static AssignmentChanges appendDelta(AssignmentChanges changes, Assignment base, Assignment next) {
         AssignmentChanges.Builder result = AssignmentChanges.newBuilder().setRevision(next.getRevision());
         AssignmentDelta latest = computeDelta(base, next);
-        if (latest.getSerializedSize() > MAX_DELTA_BYTES) {
+        if (latest.getSerializedSize() > MAX_DELTA_BYTES
+                || !applyDelta(base, latest).getMembersList().equals(next.getMembersList())) {
             return result.build();
         }
         result.addDeltas(latest);
@@ -64,7 +65,7 @@ final class AssignmentDeltas {
         return delta.setHeader(header).addAllRemovedMembers(unmatched.keySet()).build();
     }
 
-    /** Members keep their order of admission, because a write only removes them or appends new ones. */
+    /** Members keep their order, and new ones are appended. A write that needs another order has no delta. */
     private static Assignment applyDelta(Assignment base, AssignmentDelta delta) {
         Map<Long, MemberEntry> members = indexMembers(base);
         delta.getRemovedMembersList().forEach(members::remove);

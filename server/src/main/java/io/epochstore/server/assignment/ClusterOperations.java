@@ -26,7 +26,6 @@ public final class ClusterOperations {
     /** How long a new owner serves before a move that waited for it starts. Opening a writer takes two round trips to the store. */
     private static final Duration BACKLOG_DRAIN_TIME = Duration.ofSeconds(1);
 
-    private static final Duration COMPLETION_TIMEOUT = Duration.ofSeconds(25);
     private static final Duration REOPEN_TIMEOUT = Duration.ofSeconds(10);
 
     private final Coordinator coordinator;
@@ -37,7 +36,7 @@ public final class ClusterOperations {
 
     /** Hands a container off to {@code targetNodeId}, pins it there, and returns when that node serves it. */
     public void moveContainer(int containerId, String targetNodeId, OptionalLong expectedEpoch) {
-        MemberEntry member = getLiveMember(targetNodeId);
+        MemberEntry member = coordinator.getView().getLiveMember(targetNodeId);
         if (member.getDraining()) {
             throw new NodeNotFoundException("node " + targetNodeId + " is draining and accepts no container");
         }
@@ -47,7 +46,7 @@ public final class ClusterOperations {
         long target = member.getMember().getIncarnation();
         String description = "move of container " + containerId + " to node " + targetNodeId;
         Supplier<ClusterView> settledView =
-                () -> awaitView(description, view -> isSettled(view.getContainer(containerId)));
+                () -> coordinator.awaitCompletion(description, view -> isSettled(view.getContainer(containerId)));
         if (!isSettled(coordinator.getView().getContainer(containerId))) {
             // Otherwise the requests that waited for one transition would also wait for this one, or for a faulty
             // target.
@@ -60,44 +59,16 @@ public final class ClusterOperations {
                         "container " + containerId,
                         expectedEpoch,
                         assignment.getContainers(containerId).getEpoch());
-                assignment.getContainersBuilder(containerId).setTarget(target).setPinned(true);
+                setTarget(assignment.getContainersBuilder(containerId), member.getMember());
             }
         });
-        ClusterView result = awaitView(description, view -> {
+        ClusterView result = coordinator.awaitCompletion(description, view -> {
             ContainerEntry entry = view.getContainer(containerId);
             return entry.getServing() && entry.getTarget() != target;
         });
         if (result.getContainer(containerId).getOwner() != target) {
             throw new CoordinationException(description + " was cancelled because the target failed");
         }
-    }
-
-    /** Excludes the current processes of {@code nodeId} from placement, and returns when the live one has no container. */
-    public void drainNode(String nodeId, OptionalLong expectedIncarnation) {
-        long incarnation = getLiveMember(nodeId).getMember().getIncarnation();
-        checkVersion("node " + nodeId, expectedIncarnation, incarnation);
-        String reason = "no live node can accept the containers of node " + nodeId;
-        if (!hasDestination(coordinator.getView(), incarnation)) {
-            throw new NodeNotFoundException(reason);
-        }
-        if (!drainMembers(incarnation, other -> other.getNodeId().equals(nodeId))) {
-            throw new CoordinationException("the drain is in effect, but " + reason);
-        }
-    }
-
-    /** Drains {@code incarnation}, and returns false as soon as no other member can accept its containers. */
-    public boolean drainMember(long incarnation) {
-        return drainMembers(incarnation, member -> member.getIncarnation() == incarnation);
-    }
-
-    private boolean drainMembers(long incarnation, Predicate<Member> selector) {
-        coordinator.updateAssignment(
-                coordinator::getView,
-                assignment -> assignment.getMembersBuilderList().stream()
-                        .filter(entry -> selector.test(entry.getMember()))
-                        .forEach(entry -> entry.setDraining(true)));
-        return !awaitView("drain", view -> !view.hasContainers(incarnation) || !hasDestination(view, incarnation))
-                .hasContainers(incarnation);
     }
 
     /**
@@ -124,7 +95,7 @@ public final class ClusterOperations {
             assignment
                     .getContainersBuilderList()
                     .forEach(entry ->
-                            entry.clearEpoch().clearServing().clearTarget().clearHint());
+                            entry.clearEpoch().clearServing().clearTarget().clearHint().clearFormatVersion());
         });
     }
 
@@ -163,26 +134,16 @@ public final class ClusterOperations {
         });
     }
 
+    private static void setTarget(ContainerEntry.Builder entry, Member target) {
+        if (target.getFormatVersion() < entry.getFormatVersion()) {
+            throw new NodeNotFoundException("node %s has stored format %s, and the container needs format %s"
+                    .formatted(target.getNodeId(), target.getFormatVersion(), entry.getFormatVersion()));
+        }
+        entry.setTarget(target.getIncarnation()).setPinned(true).setFormatVersion(target.getFormatVersion());
+    }
+
     private static boolean isSettled(ContainerEntry entry) {
         return entry.getServing() && entry.getTarget() == NO_MEMBER;
     }
 
-    private static boolean hasDestination(ClusterView view, long source) {
-        return view.getLiveMembers().stream()
-                .anyMatch(entry -> !entry.getDraining() && entry.getMember().getIncarnation() != source);
-    }
-
-    private MemberEntry getLiveMember(String nodeId) {
-        return coordinator.getView().getLiveMembers().reversed().stream()
-                .filter(entry -> entry.getMember().getNodeId().equals(nodeId))
-                .findFirst()
-                .orElseThrow(() -> new NodeNotFoundException("no live node has the id " + nodeId));
-    }
-
-    private ClusterView awaitView(String description, Predicate<ClusterView> condition) {
-        return coordinator
-                .awaitView(condition, COMPLETION_TIMEOUT)
-                .orElseThrow(() -> new CoordinationException(
-                        description + " did not complete in " + COMPLETION_TIMEOUT.toSeconds() + " s"));
-    }
 }

@@ -39,6 +39,7 @@ public final class Coordinator implements AutoCloseable {
     private static final int PING_INTERVAL_TICKS = 4;
     private static final int STALE_TICKS = 9;
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration COMPLETION_TIMEOUT = Duration.ofSeconds(25);
     private static final int MAX_WRITE_ATTEMPTS = 100;
 
     private final ZooKeeperSession session;
@@ -161,6 +162,13 @@ public final class Coordinator implements AutoCloseable {
         } finally {
             listeners.remove(listener);
         }
+    }
+
+    /** Like {@link #awaitView}, but throws {@link CoordinationException} if {@code operation} has not completed in 25 s. */
+    ClusterView awaitCompletion(String operation, Predicate<ClusterView> isComplete) {
+        return awaitView(isComplete, COMPLETION_TIMEOUT)
+                .orElseThrow(() -> new CoordinationException(
+                        operation + " did not complete in " + COMPLETION_TIMEOUT.toSeconds() + " s"));
     }
 
     /** Reads a view that reflects every write before this call. Fails with {@link CoordinationException}. */

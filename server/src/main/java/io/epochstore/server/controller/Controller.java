@@ -66,7 +66,9 @@ final class Controller {
         membership.updateMembers(next, cluster);
         var members = new LiveMembers(next, membership, cluster);
         clearFinalPositionsAfterCrash(view, next, members);
+        UpgradePolicy.raiseFormats(next, cluster);
         applyReports(next, members, cluster);
+        UpgradePolicy.revokeUnreadableContainers(next, members, cluster);
         applyTimeouts(next, nowNanos);
         if (isColdStartPending(view, members, nowNanos)) {
             balancingPause.extendDeadline(SETTLING_PERIOD, nowNanos);
@@ -75,6 +77,7 @@ final class Controller {
             members.updateHealths(weightRecovery.pollInterval(HealthPolicy.RECOVERY_INTERVAL, nowNanos));
             placeContainers(next, members, cluster);
         }
+        UpgradePolicy.raiseFormats(next, cluster);
         refreshChangedEntries(view, next);
         return Optional.of(next.build()).filter(planned -> !planned.equals(view.assignment()));
     }
@@ -232,7 +235,7 @@ final class Controller {
                     + history.estimateLoad(entry, members.mayHaveBacklog(owner), unserved.contains(owner), nowNanos);
             boolean movable =
                     balancing && entry.getServing() && !entry.getPinned() && !history.hasMovedRecently(nowNanos);
-            placements.add(new ContainerPlacement(containerId, owner, entry.getTarget(), (double) load, movable));
+            placements.add(new ContainerPlacement(containerId, owner, entry.getTarget(), (double) load, movable, entry.getFormatVersion()));
         }
         return placements;
     }

@@ -80,8 +80,8 @@ final class DecisionLogger {
 
     private static String describeFailure(Member member, Observation cluster) {
         PeerHealth health = cluster.getHealth(member.getIncarnation());
-        if (cluster.hasOlderFormat(member)) {
-            return "it has an older stored format";
+        if (cluster.hasUnsupportedFormat(member)) {
+            return "its stored format is too old for a rolling upgrade";
         }
         if (health.hasStoreHealth(StoreHealth.UNREACHABLE)) {
             return "it cannot reach the store";

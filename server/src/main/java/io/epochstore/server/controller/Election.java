@@ -84,6 +84,7 @@ final class Election {
     static long getClaimDelayTicks(ClusterView view, long self, LongFunction<PeerHealth> peers) {
         long predecessorCount = streamSuccessors(view)
                 .takeWhile(member -> member != self)
+                .filter(member -> view.getFormatVersion(member) >= view.getFormatVersion(self))
                 .filter(member -> mayControl(peers.apply(member)))
                 .count();
         return LongMath.log2(predecessorCount + 1, RoundingMode.CEILING);
@@ -95,8 +96,7 @@ final class Election {
 
     void observeController(Observation cluster) {
         // A member that returns from a partition still holds the silences of that partition.
-        boolean isLive = cluster.view().getLiveMembers().stream()
-                .anyMatch(entry -> entry.getMember().getIncarnation() == cluster.self());
+        boolean isLive = cluster.view().isLive(cluster.self());
         boolean hasReturned = isLive && !wasLive;
         wasLive = isLive;
         if (hasReturned || cluster.getController() != observedController) {

@@ -76,12 +76,18 @@ final class LiveMembers {
                             ? Availability.DEGRADED
                             : availability,
                     getUptime(member),
-                    (double) getHealth(member).weightPercent() / MemberHealth.FULL_PERCENT);
+                    (double) getHealth(member).weightPercent() / MemberHealth.FULL_PERCENT,
+                    getFormatVersion(member));
         });
     }
 
     Uptime getUptime(long member) {
         return getState(member).getUptime(member, cluster.nowNanos());
+    }
+
+    /** Returns 0 unless {@code member} is live. */
+    int getFormatVersion(long member) {
+        return entries.containsKey(member) ? getEntry(member).getMember().getFormatVersion() : 0;
     }
 
     boolean isDraining(long member) {
@@ -140,7 +146,8 @@ final class LiveMembers {
                         getHealth(member),
                         probes.computeScorePercent(cluster.getHealth(member)),
                         findFault(member),
-                        getStatus(member)))
+                        getStatus(member),
+                        getFormatVersion(member)))
                 .toList();
         HealthPolicy.planHealth(inputs, membership.countFailedNodes(), recoveryDue)
                 .forEach((member, health) -> health.writeTo(getEntry(member)));
@@ -207,7 +214,9 @@ final class LiveMembers {
     }
 
     private Set<Long> getOtherDestinations(long member) {
-        return selectMembers(other -> other != member && getAvailability(other).isDestination());
+        return selectMembers(other -> other != member
+ && getFormatVersion(other) >= getFormatVersion(member)
+ && getAvailability(other).isDestination());
     }
 
     private Availability getAvailability(long member) {

@@ -106,7 +106,7 @@ final class MembershipPolicy {
         Map<String, MemberEntry> liveEntries = new HashMap<>();
 
         entries.stream()
-                .filter(entry -> !cluster.hasOlderFormat(entry.getMember()))
+                .filter(entry -> !cluster.hasUnsupportedFormat(entry.getMember()))
                 .filter(entry -> !cluster.hasExited(entry.getMember()) && mayBeLive(entry, cluster))
                 .forEach(entry -> liveEntries.merge(
                         entry.getMember().getNodeId(),
@@ -165,7 +165,10 @@ final class MembershipPolicy {
         state.recordSuspicion(current, cluster.nowNanos());
     }
 
-    /** Appends the newly registered members, which are not live before their first heartbeat. */
+    /**
+     * Adds the newly registered members, which are not live before their first heartbeat. Newer formats come first, so that
+     * older members leave them time to claim the controller's role.
+     */
     private static Collection<MemberEntry> admitMembers(ClusterView view) {
         Map<Long, MemberEntry> entries = new LinkedHashMap<>();
         view.assignment()
@@ -179,7 +182,9 @@ final class MembershipPolicy {
                                 .setDraining(view.assignment().getDrainedMembersList().stream()
                                         .anyMatch(drained -> drained.getIncarnation() == incarnation))
                                 .build()));
-        return entries.values();
+        return entries.values().stream()
+                .sorted(Comparator.comparingInt(entry -> -entry.getMember().getFormatVersion()))
+                .toList();
     }
 
     /** A lost session alone never fails a member, because a ZooKeeper outage ends every session. */

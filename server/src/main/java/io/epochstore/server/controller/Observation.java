@@ -14,6 +14,9 @@ import java.util.function.LongFunction;
 
 /** What the member {@code self} knows of its cluster at one instant. It is the only input of every decision. */
 record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
+    /** The oldest stored format from which an upgrade is rolling. */
+    private static final int OLDEST_ROLLING_FORMAT = 5;
+
     /** Returns an observation of the live members that stays unchanged, and that any thread may read. */
     Observation copyHealths() {
         Map<Long, PeerHealth> healths = new HashMap<>();
@@ -69,11 +72,14 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
                                 .anyMatch(peer -> !peer.isFailed() && !peer.hasStoreHealth(StoreHealth.UNREACHABLE)));
     }
 
-    /** Returns whether {@code member} has survived an upgrade, so that it cannot read what the observer writes. */
+    /** Returns whether {@code member} cannot read what the observer writes. */
     boolean hasOlderFormat(Member member) {
-        Member observer =
-                view.findMember(self).orElseGet(() -> view.registrations().getOrDefault(self, member));
-        return member.getFormatVersion() < observer.getFormatVersion();
+        return member.getFormatVersion() < view.getFormatVersion(self);
+    }
+
+    /** Returns whether {@code member} is too old to serve beside the observer. */
+    boolean hasUnsupportedFormat(Member member) {
+        return hasOlderFormat(member) && member.getFormatVersion() < OLDEST_ROLLING_FORMAT;
     }
 
     /** Returns whether {@code member} will read the next assignment. Requires the registrations. */

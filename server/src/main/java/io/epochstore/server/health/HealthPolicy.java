@@ -37,8 +37,10 @@ public final class HealthPolicy {
      *
      * @param scorePercent see {@link ProbeComparison#computeScorePercent}; 0 means that a probe fails
      * @param fault what a source other than the probes has confirmed, or {@code NOT_EXCLUDED}
+     * @param formatVersion only a member of this or a newer stored format can replace it
      */
-    public record Input(long member, MemberHealth health, int scorePercent, Exclusion fault, Status status) {}
+    public record Input(
+            long member, MemberHealth health, int scorePercent, Exclusion fault, Status status, int formatVersion) {}
 
     private HealthPolicy(List<Input> members, int failedCount, boolean recoveryDue) {
         this.members = members;
@@ -60,8 +62,11 @@ public final class HealthPolicy {
      */
     public static Map<Long, MemberHealth> planHealth(List<Input> members, int failedCount, boolean recoveryDue) {
         var policy = new HealthPolicy(members, failedCount, recoveryDue);
-        boolean hasDestination =
-                members.stream().anyMatch(input -> !input.health().isExcluded() && input.status() != Status.DRAINING);
+        int newestIncludedFormat = members.stream()
+                .filter(input -> !input.health().isExcluded() && input.status() != Status.DRAINING)
+                .mapToInt(Input::formatVersion)
+                .max()
+                .orElse(-1);
         // A member that has recovered yields its exclusion to a faulty one, but two faulty members must not take turns.
         members.stream()
                 .sorted(Comparator.comparing((Input input) -> !isExclusionMandatory(input))
@@ -70,7 +75,7 @@ public final class HealthPolicy {
                         .thenComparingInt(Input::scorePercent))
                 .forEach(input -> policy.healths.put(
                         input.member(),
-                        hasDestination || !input.health().isExcluded()
+                        input.formatVersion() <= newestIncludedFormat || !input.health().isExcluded()
                                 ? policy.planMember(input)
                                 : MemberHealth.RETURNED));
         return policy.healths;
@@ -120,6 +125,7 @@ public final class HealthPolicy {
         return members.stream()
                 .anyMatch(other -> other.member() != input.member()
                         && other.status() == Status.ACCEPTING
+                        && other.formatVersion() >= input.formatVersion()
                         && !healths.getOrDefault(other.member(), other.health()).isExcluded());
     }
 

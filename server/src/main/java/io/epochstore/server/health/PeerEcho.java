@@ -19,10 +19,12 @@ import java.util.function.Supplier;
 record PeerEcho(Supplier<List<Member>> peers, PeerTransfer transport, ByteString payload, Environment environment)
         implements TransferProbe.Transfer {
     private static final int RETRY_PEER_COUNT = 3;
+    private static final int FIRST_FORMAT_WITH_ECHO = 6;
 
     @Override
     public Optional<Duration> measureLatency() {
         List<Member> candidates = new ArrayList<>(peers.get());
+        candidates.removeIf(peer -> peer.getFormatVersion() < FIRST_FORMAT_WITH_ECHO);
         if (candidates.size() < 2) {
             return Optional.empty();
         }

@@ -90,7 +90,7 @@ final class IncomingHandoff {
                         prefetched, context.coordinator().getView().assignment().getRestoreCount()))
                 .build();
         try {
-            return callOwner(owner -> context.transport().requestHandoff(owner, request))
+            return callOwner(owner -> context.transport().requestHandoff(owner, adaptRequest(request, owner)))
                     .flatMap(response -> toHint(response.getPosition())
                             .map(position -> new HandoffGrant(
                                     position,
@@ -103,6 +103,13 @@ final class IncomingHandoff {
             }
             return Optional.empty();
         }
+    }
+
+    /** An older owner would write its own format version into this node's epoch record. Without an offer, it only seals its epoch. */
+    private HandOffRequest adaptRequest(HandOffRequest request, Member owner) {
+        return owner.getFormatVersion() == context.self().getFormatVersion()
+                ? request
+                : request.toBuilder().clearOffer().build();
     }
 
     /** Returns the owner's answer, or empty as soon as the owner has failed over to this node. */

@@ -134,7 +134,7 @@ final class StatusPage {
 
     private static String renderNodes(ClusterSnapshot snapshot) {
         var table = new HtmlTable(
-                "Nodes", 4, "Node", "Address", "Role", "State", "Containers", "Append MB/s", "Append memory MB");
+                "Nodes", 6, "Node", "Address", "Zone", "Version", "Role", "State", "Containers", "Append MB/s", "Append memory MB");
         long controller = snapshot.view().assignment().getController();
         snapshot.members().stream()
                 .sorted(Comparator.comparing(MemberReport::getNodeId))
@@ -144,6 +144,13 @@ final class StatusPage {
                     List<Object> cells = new ArrayList<>(List.of(
                             member.getNodeId(),
                             member.getClientAddress(),
+                            member.getZone(),
+                            node.report()
+                                            .map(NodeReport::getVersion)
+                                            .filter(version -> !version.isEmpty())
+                                            .map(version -> version + ", ")
+                                            .orElse("")
+                                    + "format " + Math.max(1, member.getFormatVersion()),
                             member.getIncarnation() == controller ? "controller" : "member",
                             problem.orElse("live")));
                     node.report()

@@ -9,8 +9,9 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param target the member to which it is being handed off, or {@link #NO_MEMBER}
  * @param load positive, in any unit that all containers share
  * @param movable whether balancing may move it; failover and drain ignore this
+ * @param formatVersion the oldest stored format of a member that may receive it
  */
-public record ContainerPlacement(int containerId, long owner, long target, double load, boolean movable) {
+public record ContainerPlacement(int containerId, long owner, long target, double load, boolean movable, int formatVersion) {
     public static final long NO_MEMBER = 0;
 
     public ContainerPlacement {
@@ -27,10 +28,10 @@ public record ContainerPlacement(int containerId, long owner, long target, doubl
     }
 
     ContainerPlacement withOwner(long newOwner) {
-        return new ContainerPlacement(containerId, newOwner, NO_MEMBER, load, movable);
+        return new ContainerPlacement(containerId, newOwner, NO_MEMBER, load, movable, formatVersion);
     }
 
     ContainerPlacement withTarget(long newTarget) {
-        return new ContainerPlacement(containerId, owner, newTarget, load, movable);
+        return new ContainerPlacement(containerId, owner, newTarget, load, movable, formatVersion);
     }
 }

@@ -110,25 +110,24 @@ final class LoadBalancer {
 
     /** Frees a member for its hot container by moving the others, whose stall affects fewer appends. */
     private static Optional<Transfer> findEviction(MemberLoad source, MemberLoad destination) {
-        return source.getMovableContainers().stream()
+        return source.getMovableContainers(destination).stream()
                 .filter(container -> !source.isMostLoadedContainer(container))
                 .findFirst()
                 .map(container -> new Transfer(source, destination, container, List.of(), container.load()));
     }
 
     private Optional<Transfer> findSingleMove(MemberLoad source, MemberLoad destination) {
-        return selectBestTransfer(source.getMovableContainers().stream()
+        return selectBestTransfer(source.getMovableContainers(destination).stream()
                 .map(container -> new Transfer(source, destination, container, List.of(), container.load())));
     }
 
     /** Relieves a source whose containers are each too large for any destination. */
     private Optional<Transfer> findExchange(MemberLoad source) {
-        List<ContainerPlacement> candidates = source.getMovableContainers();
         return selectBestTransfer(members.stream()
                 .filter(destination -> !source.isCongested() && !destination.isCongested())
                 .filter(destination -> destination.getLoad() < meanLoad && destination.getHandoffCapacity() > 0)
                 .flatMap(destination ->
-                        candidates.stream().map(container -> createExchange(source, destination, container))));
+                        source.getMovableContainers(destination).stream().map(container -> createExchange(source, destination, container))));
     }
 
     private Transfer createExchange(MemberLoad source, MemberLoad destination, ContainerPlacement container) {
@@ -136,7 +135,7 @@ final class LoadBalancer {
                 (source.getLoad() - destination.getLoad()) / (1 / source.getWeight() + 1 / destination.getWeight());
         double netLoad = container.load();
         var returned = new ArrayList<ContainerPlacement>();
-        for (ContainerPlacement candidate : destination.getMovableContainers()) {
+        for (ContainerPlacement candidate : destination.getMovableContainers(source)) {
             double excessLoad = netLoad - idealNetLoad;
             if (returned.size() == source.getHandoffCapacity() || excessLoad < MIN_GAIN_RATIO * meanLoad / 2) {
                 break;

@@ -34,6 +34,14 @@ final class MemberLoad {
         return placement.availability() == Availability.CONGESTED;
     }
 
+    Availability getAvailability() {
+        return placement.availability();
+    }
+
+    int getFormatVersion() {
+        return placement.formatVersion();
+    }
+
     Uptime getUptime() {
         return placement.uptime();
     }
@@ -94,13 +102,14 @@ final class MemberLoad {
         return Math.max(0, Math.min(1 + ownedCount, Placement.MAX_INCOMING_HANDOFFS) - incomingHandoffCount);
     }
 
-    /** Returns the containers that balancing may move now, by descending load. */
-    List<ContainerPlacement> getMovableContainers() {
+    /** Returns the containers that balancing may move to {@code destination} now, by descending load. */
+    List<ContainerPlacement> getMovableContainers(MemberLoad destination) {
         if (outgoingHandoffCount >= Placement.MAX_OUTGOING_HANDOFFS) {
             return List.of();
         }
         return containers.stream()
                 .filter(container -> container.movable() && !container.isMoving())
+                .filter(container -> container.formatVersion() <= destination.getFormatVersion())
                 .toList();
     }
 

@@ -6,8 +6,9 @@ import static com.google.common.base.Preconditions.checkArgument;
  * One live member in the input of {@link Placement}.
  *
  * @param weight its capacity relative to a healthy member's, at most 1; positive unless it is draining
+ * @param formatVersion the stored format that it writes, and the newest that it reads
  */
-public record MemberPlacement(Availability availability, Uptime uptime, double weight) {
+public record MemberPlacement(Availability availability, Uptime uptime, double weight, int formatVersion) {
     public MemberPlacement {
         checkArgument(
                 weight <= 1 && (weight > 0 || availability == Availability.DRAINING),

@@ -1,5 +1,6 @@
 package io.epochstore.server.placement;
 
+import java.util.HashMap;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
@@ -25,38 +26,39 @@ public final class Placement {
     /** A drain waits for a starting member only if no other has less than this share of the mean load. */
     private static final double STARTUP_PENALTY_RATIO = 0.5;
 
+    private static final int ANY_FORMAT = 0;
+
     private final List<ContainerPlacement> containers = new ArrayList<>();
     private final Map<Long, MemberPlacement> liveMembers;
-    private final Map<Long, MemberLoad> destinations = new TreeMap<>();
+
+    /** The live members that are not draining. */
+    private final Map<Long, MemberLoad> loads = new TreeMap<>();
+
+    private final Map<Integer, List<MemberLoad>> destinationsByFormat = new HashMap<>();
 
     /** The load that a destination of weight 1 has once all are balanced. Infinite if there is no destination. */
     private final double meanLoad;
 
     private Placement(List<ContainerPlacement> current, Map<Long, MemberPlacement> liveMembers) {
         this.liveMembers = liveMembers;
-        boolean onlyDegraded = liveMembers.values().stream()
-                .noneMatch(member -> member.availability().isDestination());
         liveMembers.forEach((member, placement) -> {
-            Availability availability = placement.availability();
-            if (availability != Availability.DRAINING && (onlyDegraded || availability.isDestination())) {
-                destinations.put(member, new MemberLoad(member, placement));
+            if (placement.availability() != Availability.DRAINING) {
+                loads.put(member, new MemberLoad(member, placement));
             }
         });
         this.meanLoad = current.stream().mapToDouble(ContainerPlacement::load).sum()
-                / destinations.values().stream()
-                        .mapToDouble(MemberLoad::getWeight)
-                        .sum();
+                / getDestinations(ANY_FORMAT).stream().mapToDouble(MemberLoad::getWeight).sum();
         for (ContainerPlacement container : current) {
             int index = containers.size();
             checkArgument(
                     container.containerId() == index, "container %s is at index %s", container.containerId(), index);
             ContainerPlacement repaired = removeFailedMembers(container);
             containers.add(repaired);
-            MemberLoad destination = destinations.get(repaired.getEventualOwner());
+            MemberLoad destination = loads.get(repaired.getEventualOwner());
             if (destination != null) {
                 destination.add(repaired);
             }
-            MemberLoad source = destinations.get(repaired.owner());
+            MemberLoad source = loads.get(repaired.owner());
             if (source != null && repaired.isMoving()) {
                 source.recordOutgoingHandoff();
             }
@@ -73,7 +75,7 @@ public final class Placement {
     public static List<ContainerPlacement> planPlacement(
             List<ContainerPlacement> current, Map<Long, MemberPlacement> liveMembers) {
         var placement = new Placement(current, liveMembers);
-        if (!placement.destinations.isEmpty()) {
+        if (!placement.loads.isEmpty()) {
             boolean assigned = placement.assignUnownedContainers();
             placement.drainMembers();
             // A container that this round assigned is not open yet, so it cannot be handed off.
@@ -89,8 +91,22 @@ public final class Placement {
         return liveMembers.containsKey(container.owner()) ? container.withTarget(target) : container.withOwner(target);
     }
 
+    /** Returns the members that can read {@code formatVersion}. Degraded ones are included only if there is no other. */
+    private List<MemberLoad> getDestinations(int formatVersion) {
+        return destinationsByFormat.computeIfAbsent(formatVersion, _ -> {
+            List<MemberLoad> capable = loads.values().stream()
+                    .filter(member -> member.getFormatVersion() >= formatVersion)
+                    .toList();
+            List<MemberLoad> preferred = capable.stream()
+                    .filter(member -> member.getAvailability().isDestination())
+                    .toList();
+            return preferred.isEmpty() ? capable : preferred;
+        });
+    }
+
     private boolean assignUnownedContainers() {
-        List<ContainerPlacement> unowned = selectByDescendingLoad(container -> container.owner() == NO_MEMBER);
+        List<ContainerPlacement> unowned = selectByDescendingLoad(
+                container -> container.owner() == NO_MEMBER && hasDestination(container));
         if (unowned.isEmpty()) {
             return false;
         }
@@ -104,20 +120,18 @@ public final class Placement {
 
     /** A new process has the least load and the slowest takeovers. It gets no larger share of a failover than a warm one. */
     private void penalizeColdMembers() {
-        double minWarmLoad = destinations.values().stream()
+        double minWarmLoad = getDestinations(ANY_FORMAT).stream()
                 .filter(MemberLoad::isWarm)
                 .mapToDouble(MemberLoad::getMeasuredLoad)
                 .min()
                 .orElse(0);
-        destinations.values().forEach(member -> member.addPenalty(Math.max(0, minWarmLoad - member.getLoad())));
+        loads.values().forEach(member -> member.addPenalty(Math.max(0, minWarmLoad - member.getLoad())));
     }
 
     private void drainMembers() {
-        destinations.keySet().removeIf(member -> hasAvailability(member, Availability.STALLED));
-        if (destinations.isEmpty()) {
-            return;
-        }
-        destinations.values().stream()
+        loads.values().removeIf(member -> member.getAvailability() == Availability.STALLED);
+        destinationsByFormat.clear();
+        loads.values().stream()
                 .filter(MemberLoad::isStarting)
                 .forEach(member -> member.addPenalty(STARTUP_PENALTY_RATIO * meanLoad));
         for (ContainerPlacement container : selectByDescendingLoad(this::awaitsDrain)) {
@@ -136,30 +150,36 @@ public final class Placement {
     private MemberLoad selectDestination(ContainerPlacement container) {
         Comparator<MemberLoad> byLoad = Comparator.comparingDouble(member -> member.getLoadWith(container.load())
                 + (member.isCongested() ? CONGESTION_PENALTY_RATIO * meanLoad : 0));
+        List<MemberLoad> destinations = getDestinations(container.formatVersion());
         if (container.load() <= meanLoad) {
-            return Collections.min(destinations.values(), byLoad);
+            return Collections.min(destinations, byLoad);
         }
-        return destinations.values().stream()
+        return destinations.stream()
                 .filter(member ->
                         !member.isCongested() && member.hasFullWeight() && member.getMaxContainerLoad() <= meanLoad)
                 .min(Comparator.comparing(MemberLoad::getUptime).thenComparing(byLoad))
-                .orElseGet(() -> Collections.min(destinations.values(), byLoad));
+                .orElseGet(() -> Collections.min(destinations, byLoad));
+    }
+
+    private boolean hasDestination(ContainerPlacement container) {
+        return !getDestinations(container.formatVersion()).isEmpty();
     }
 
     private boolean awaitsDrain(ContainerPlacement container) {
-        return !container.isMoving() && hasAvailability(container.owner(), Availability.DRAINING);
+        MemberPlacement owner = liveMembers.get(container.owner());
+        return !container.isMoving()
+                && owner != null
+                && owner.availability() == Availability.DRAINING
+                && hasDestination(container);
     }
 
-    private boolean hasAvailability(long member, Availability expected) {
-        MemberPlacement placement = liveMembers.get(member);
-        return placement != null && placement.availability() == expected;
-    }
-
+    /** Omits the only member of a newer format: a container that it upgraded would have no other member to fail over to. */
     private void balanceLoad() {
-        List<MemberLoad> started = destinations.values().stream()
-                .filter(member -> !member.isStarting())
+        List<MemberLoad> started = getDestinations(ANY_FORMAT).stream()
+                .filter(member -> !member.isStarting()
+                        && getDestinations(member.getFormatVersion()).size() > 1)
                 .toList();
-        if (started.stream().noneMatch(member -> hasAvailability(member.getMember(), Availability.ACCEPTING))) {
+        if (started.stream().noneMatch(member -> member.getAvailability() == Availability.ACCEPTING)) {
             return;
         }
         for (ContainerPlacement moved : new LoadBalancer(started).planHandoffs()) {

@@ -1,5 +1,8 @@
 package io.epochstore.server.rpc;
 
+import io.epochstore.protocol.Release;
+import io.epochstore.server.assignment.NodeDrains;
+import io.epochstore.protocol.v1.UndrainNodeRequest;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.core.api.Container;
@@ -56,6 +59,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     private final StoreMonitor store;
     private final RequestRouter router;
     private final ClusterOperations operations;
+    private final NodeDrains drains;
     private final RetentionPauseReplicator retentionPause;
     private final RetentionBarrier retentionBarrier;
     private final IdentityGuard identity;
@@ -81,6 +85,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         this.retentionBarrier = retentionBarrier;
         this.identity = identity;
         this.operations = new ClusterOperations(context.coordinator());
+        this.drains = new NodeDrains(context.coordinator());
         context.coordinator().addListener(departedMembers::observeView);
     }
 
@@ -121,6 +126,8 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         MemoryBudget budget = context.factory().getAppendBudget();
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setNodeId(context.self().getNodeId())
+                .setVersion(Release.VERSION)
+                .setFormatVersion(context.self().getFormatVersion())
                 .setStatusUrl(statusUrl)
                 .setStoreUnreachable(store.getHealth() == StoreHealth.UNREACHABLE)
                 .setMemoryUsedBytes(budget.getUsedBytes())
@@ -153,7 +160,19 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     @Override
     public void drainNode(DrainNodeRequest request, StreamObserver<AdminResponse> responses) {
         forkAction(
-                () -> operations.drainNode(
+                () -> drains.drainNode(
+                        validateNodeId("node_id", request.getNodeId()),
+                        request.getBatchNodeIdsList().stream()
+                                .map(nodeId -> validateNodeId("batch_node_ids", nodeId))
+                                .toList(),
+                        Calls.toOptional(request.hasExpectedVersion(), request.getExpectedVersion())),
+                responses);
+    }
+
+    @Override
+    public void undrainNode(UndrainNodeRequest request, StreamObserver<AdminResponse> responses) {
+        forkAction(
+                () -> drains.undrainNode(
                         validateNodeId("node_id", request.getNodeId()),
                         Calls.toOptional(request.hasExpectedVersion(), request.getExpectedVersion())),
                 responses);

@@ -77,7 +77,7 @@ class CoordinatorTest {
                 assignment.getContainersBuilder(0).setOwner(source.getIncarnation());
             });
             var drain = CompletableFuture.runAsync(
-                    () -> new ClusterOperations(coordinator).drainNode(source.getNodeId(), OptionalLong.empty()),
+                    () -> new NodeDrains(coordinator).drainNode(source.getNodeId(), List.of(), OptionalLong.empty()),
                     Thread::startVirtualThread);
             assertThat(coordinator.awaitView(
                             view -> view.assignment().getMembers(0).getDraining(), Duration.ofMinutes(1)))

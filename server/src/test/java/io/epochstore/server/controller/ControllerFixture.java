@@ -38,6 +38,9 @@ abstract class ControllerFixture {
     HostedContainer.State targetState = HostedContainer.State.SERVING;
     long nowNanos;
 
+    /** The stored format of the members that register next. */
+    int formatVersion;
+
     enum Stall {
         SILENCE,
         STORE
@@ -85,6 +88,7 @@ abstract class ControllerFixture {
                 Member.newBuilder()
                         .setIncarnation(incarnation)
                         .setNodeId(nodeId)
+                        .setFormatVersion(formatVersion)
                         .build());
     }
 

@@ -128,7 +128,8 @@ class HealthPolicyTest {
                         healths.getOrDefault((long) index, MemberHealth.HEALTHY),
                         scoresPercent[index],
                         Exclusion.NOT_EXCLUDED,
-                        statuses.getOrDefault((long) index, Status.ACCEPTING)))
+                        statuses.getOrDefault((long) index, Status.ACCEPTING),
+0))
                 .toList();
         Map<Long, MemberHealth> planned = HealthPolicy.planHealth(inputs, failedCount, /* recoveryDue= */ true);
         healths.putAll(planned);

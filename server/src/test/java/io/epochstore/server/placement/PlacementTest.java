@@ -159,12 +159,12 @@ class PlacementTest {
 
     @Test
     void targetSucceedsOwnerThatFailsDuringHandoff() {
-        List<ContainerPlacement> moving = List.of(new ContainerPlacement(0, 1, 3, 1, true));
+        List<ContainerPlacement> moving = List.of(new ContainerPlacement(0, 1, 3, 1, true, 0));
 
-        var accepting = new MemberPlacement(Availability.ACCEPTING, Uptime.WARM, 1);
+        var accepting = new MemberPlacement(Availability.ACCEPTING, Uptime.WARM, 1, 0);
 
         assertThat(Placement.planPlacement(moving, Map.of(2L, accepting, 3L, accepting)))
-                .containsExactly(new ContainerPlacement(0, 3, NO_MEMBER, 1, true));
+                .containsExactly(new ContainerPlacement(0, 3, NO_MEMBER, 1, true, 0));
     }
 
     @Test
@@ -234,7 +234,7 @@ class PlacementTest {
         ModelCluster(int memberCount, int containerCount) {
             LongStream.rangeClosed(1, memberCount).forEach(member -> members.put(member, Availability.ACCEPTING));
             containers = IntStream.range(0, containerCount)
-                    .mapToObj(id -> new ContainerPlacement(id, NO_MEMBER, NO_MEMBER, 1, true))
+                    .mapToObj(id -> new ContainerPlacement(id, NO_MEMBER, NO_MEMBER, 1, true, 0))
                     .toList();
         }
 
@@ -249,7 +249,7 @@ class PlacementTest {
         void setLoads(IntToDoubleFunction loads) {
             containers = containers.stream()
                     .map(old -> new ContainerPlacement(
-                            old.containerId(), old.owner(), NO_MEMBER, loads.applyAsDouble(old.containerId()), true))
+                            old.containerId(), old.owner(), NO_MEMBER, loads.applyAsDouble(old.containerId()), true, 0))
                     .toList();
         }
 
@@ -261,7 +261,7 @@ class PlacementTest {
                             (member, availability) -> new MemberPlacement(
                                     availability,
                                     uptimes.getOrDefault(member, Uptime.WARM),
-                                    weights.getOrDefault(member, 1.0))));
+                                    weights.getOrDefault(member, 1.0), 0)));
         }
 
         /** Plans until nothing changes, and returns the number of handoffs. */

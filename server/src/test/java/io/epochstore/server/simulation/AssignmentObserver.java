@@ -28,6 +28,8 @@ final class AssignmentObserver {
     private final History history;
     private final Map<Long, String> hostsByIncarnation = new HashMap<>();
     private final Map<Long, String> nodeIdsByIncarnation = new HashMap<>();
+    private final Map<Long, Integer> formatsByIncarnation = new HashMap<>();
+    private final Map<Integer, Integer> formatsByContainer = new HashMap<>();
     private final Set<Long> controllersWithoutZooKeeper = new HashSet<>();
 
     /** The containers that one of {@link #controllersWithoutZooKeeper} must open, although no successor chose it. */
@@ -85,6 +87,7 @@ final class AssignmentObserver {
         for (MemberEntry entry : assignment.getMembersList()) {
             Member member = entry.getMember();
             nodeIdsByIncarnation.put(member.getIncarnation(), member.getNodeId());
+            formatsByIncarnation.put(member.getIncarnation(), member.getFormatVersion());
             if (entry.getLive() && !liveNodeIds.add(member.getNodeId())) {
                 history.addEvent(new DuplicateMembers(member.getNodeId(), simulation.getElapsedTime()));
             }
@@ -109,9 +112,21 @@ final class AssignmentObserver {
                 failedMembers.add(entry.getOwner());
             }
             updateRevocableContainers(containerId, entry.getOwner());
+            checkFormats(containerId, entry);
         }
         failedMembers.forEach(member -> history.addEvent(new Failover(getHost(member), simulation.getElapsedTime())));
         LOG.info("{}", this);
+    }
+
+    private void checkFormats(int containerId, ContainerEntry previous) {
+        ContainerEntry current = assignment.getContainers(containerId);
+        int ownerFormat = formatsByIncarnation.getOrDefault(previous.getOwner(), 0);
+        int requiredFormat = formatsByContainer.merge(containerId, ownerFormat, Math::max);
+        for (long member : List.of(current.getOwner(), current.getTarget())) {
+            if (formatsByIncarnation.getOrDefault(member, requiredFormat) < requiredFormat) {
+                LOG.error("A node is too old for its container", new AssertionError(toString()));
+            }
+        }
     }
 
     private boolean isRevocable(int containerId, ContainerEntry entry) {

@@ -1,5 +1,6 @@
 package io.epochstore.server.simulation;
 
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.runtime.Cancellable;
@@ -35,7 +36,7 @@ final class SimulatedCluster {
     private final List<String> nodeHosts;
     private final Map<String, SimulatedNode> latestNodesByHost = new HashMap<>();
     private final List<Consumer<ReceivedCall>> callObservers = new ArrayList<>();
-    private int formatVersion;
+    private int formatVersion = Format.VERSION;
 
     record ReceivedCall(Endpoint caller, String fullMethodName) {}
 

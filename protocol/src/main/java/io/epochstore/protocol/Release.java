@@ -1,0 +1,8 @@
+package io.epochstore.protocol;
+
+/** Identifies this build. */
+public final class Release {
+    public static final String VERSION = "0.2.0";
+
+    private Release() {}
+}
