@@ -1,6 +1,5 @@
 package io.epochstore.cli;
 
-import io.epochstore.protocol.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import io.epochstore.cli.store.ExportCommand;
 import io.epochstore.cli.store.FsckCommand;
 import io.epochstore.cli.store.InspectCommand;
 import io.epochstore.cli.store.RepairCommand;
+import io.epochstore.protocol.Release;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.ServiceLoader;

@@ -1,10 +1,10 @@
 package io.epochstore.cli;
 
-import io.epochstore.cli.client.UndrainCommand;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
 import io.epochstore.cli.client.DrainCommand;
+import io.epochstore.cli.client.UndrainCommand;
 import io.epochstore.cli.config.BucketOptions;
 import io.epochstore.cli.config.BucketSafetyMonitor;
 import io.epochstore.cli.config.ContainerOptions;

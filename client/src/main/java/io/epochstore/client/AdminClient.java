@@ -1,7 +1,5 @@
 package io.epochstore.client;
 
-import io.epochstore.protocol.v1.UndrainNodeRequest;
-import java.util.List;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.AcceptRestoreRequest;
 import io.epochstore.protocol.v1.AdminResponse;
@@ -20,7 +18,9 @@ import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.RunMaintenanceRequest;
 import io.epochstore.protocol.v1.SetRetentionPausedRequest;
+import io.epochstore.protocol.v1.UndrainNodeRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -125,7 +125,11 @@ public final class AdminClient {
         DrainNodeRequest.Builder request = DrainNodeRequest.newBuilder().addAllBatchNodeIds(nodeIds);
         CompletableFuture<?>[] drains = nodeIds.stream()
                 .map(nodeId -> UnaryOperation.send(
-                        dispatcher, () -> anyNode, DRAIN, request.setNodeId(nodeId).build(), maintenanceTimeout))
+                        dispatcher,
+                        () -> anyNode,
+                        DRAIN,
+                        request.setNodeId(nodeId).build(),
+                        maintenanceTimeout))
                 .toArray(CompletableFuture<?>[]::new);
         return dispatcher.getLoop().getCallbacks().toCallbackFuture(CompletableFuture.allOf(drains));
     }

@@ -1,6 +1,5 @@
 package io.epochstore.server;
 
-import io.epochstore.server.assignment.NodeDrains;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.ContainerRuntime;
@@ -20,6 +19,7 @@ import io.epochstore.server.assignment.ClusterOperations;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.assignment.CoordinationException;
 import io.epochstore.server.assignment.Coordinator;
+import io.epochstore.server.assignment.NodeDrains;
 import io.epochstore.server.assignment.RetentionPauseReplicator;
 import io.epochstore.server.controller.ClusterAgent;
 import io.epochstore.server.health.HealthProbes;

@@ -28,7 +28,8 @@ record StopCheck(ClusterStatus status, Set<String> stoppingIds) {
                 .forEach(node -> nodeIds.add(node.getNodeId()));
         if (!nodeIds.containsAll(stoppingIds)) {
             throw new CommandFailedException(
-                    ExitCodes.NOT_FOUND, "no node has the id " + String.join(", ", Sets.difference(stoppingIds, nodeIds)));
+                    ExitCodes.NOT_FOUND,
+                    "no node has the id " + String.join(", ", Sets.difference(stoppingIds, nodeIds)));
         }
 
         List<String> problems = findClusterProblems();

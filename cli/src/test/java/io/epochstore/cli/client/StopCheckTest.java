@@ -28,7 +28,10 @@ class StopCheckTest {
             topology.addNodesBuilder().setNodeId(nodeId).setWeightPercent(100);
             reports.put(nodeId, NodeReport.newBuilder().setNodeId(nodeId));
             if (index < 5) {
-                topology.addRoutesBuilder().setContainerId(index).setNodeId(nodeId).setServing(true);
+                topology.addRoutesBuilder()
+                        .setContainerId(index)
+                        .setNodeId(nodeId)
+                        .setServing(true);
                 reports.get(nodeId).addContainersBuilder().setContainerId(index);
             }
         }
@@ -37,7 +40,10 @@ class StopCheckTest {
     @Test
     void thirdOfNodesMayStop() {
         assertThat(findProblems("node-0", "node-1")).isEmpty();
-        assertThat(findProblems("node-0", "node-1", "node-2")).singleElement().asString().startsWith("3 nodes");
+        assertThat(findProblems("node-0", "node-1", "node-2"))
+                .singleElement()
+                .asString()
+                .startsWith("3 nodes");
         assertThatThrownBy(() -> findProblems("node-9")).hasMessage("no node has the id node-9");
     }
 

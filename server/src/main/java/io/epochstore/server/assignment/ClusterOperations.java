@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -94,8 +93,11 @@ public final class ClusterOperations {
             }
             assignment
                     .getContainersBuilderList()
-                    .forEach(entry ->
-                            entry.clearEpoch().clearServing().clearTarget().clearHint().clearFormatVersion());
+                    .forEach(entry -> entry.clearEpoch()
+                            .clearServing()
+                            .clearTarget()
+                            .clearHint()
+                            .clearFormatVersion());
         });
     }
 
@@ -145,5 +147,4 @@ public final class ClusterOperations {
     private static boolean isSettled(ContainerEntry entry) {
         return entry.getServing() && entry.getTarget() == NO_MEMBER;
     }
-
 }

@@ -1,11 +1,7 @@
 package io.epochstore.server.assignment;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.Supplier;
-import com.google.common.collect.Maps;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import io.epochstore.core.format.layout.RetentionPause;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
@@ -13,10 +9,14 @@ import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable copy of the cluster's state in ZooKeeper. Each index is built once, when it is first used. */
 public final class ClusterView {
@@ -171,7 +171,9 @@ public final class ClusterView {
 
     private Set<Long> collectMembersWithContainers() {
         Set<Long> members = new HashSet<>();
-        assignment.getContainersList().forEach(entry -> Collections.addAll(members, entry.getOwner(), entry.getTarget()));
+        assignment
+                .getContainersList()
+                .forEach(entry -> Collections.addAll(members, entry.getOwner(), entry.getTarget()));
         return members;
     }
 }

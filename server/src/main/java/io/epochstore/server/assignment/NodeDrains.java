@@ -29,12 +29,15 @@ public final class NodeDrains {
     public void drainNode(String nodeId, List<String> batchNodeIds, OptionalLong expectedVersion) {
         Set<String> nodeIds =
                 ImmutableSet.<String>builder().add(nodeId).addAll(batchNodeIds).build();
-        long incarnation = coordinator.getView().getLiveMember(nodeId).getMember().getIncarnation();
+        long incarnation =
+                coordinator.getView().getLiveMember(nodeId).getMember().getIncarnation();
         coordinator.updateAssignment(coordinator::getView, assignment -> {
-            var view = new ClusterView(assignment.build(), 0, coordinator.getView().registrations());
+            var view =
+                    new ClusterView(assignment.build(), 0, coordinator.getView().registrations());
             checkDrainVersion(view, nodeIds, true, expectedVersion);
             for (String drainedId : nodeIds) {
-                if (!hasDestination(view, view.getLiveMember(drainedId).getMember().getIncarnation(), nodeIds)) {
+                if (!hasDestination(
+                        view, view.getLiveMember(drainedId).getMember().getIncarnation(), nodeIds)) {
                     throw new NodeNotFoundException(describeMissingDestination(drainedId));
                 }
             }
@@ -51,7 +54,8 @@ public final class NodeDrains {
     /** Lets the processes of {@code nodeId} receive containers again, unless the live one is exiting. */
     public void undrainNode(String nodeId, OptionalLong expectedVersion) {
         coordinator.updateAssignment(coordinator::getView, assignment -> {
-            var view = new ClusterView(assignment.build(), 0, coordinator.getView().registrations());
+            var view =
+                    new ClusterView(assignment.build(), 0, coordinator.getView().registrations());
             if (isExiting(view.getLiveMember(nodeId).toBuilder())) {
                 throw new NodeNotFoundException("node " + nodeId + " is exiting, so its drain cannot be undone");
             }
@@ -90,7 +94,8 @@ public final class NodeDrains {
                 .mapToLong(entry -> entry.getMember().getIncarnation() + entry.getDrainUpdateCount())
                 .sum();
         if (view.assignment().getMembersList().stream()
-                .anyMatch(entry -> nodeIds.contains(entry.getMember().getNodeId()) && entry.getDraining() != draining)) {
+                .anyMatch(
+                        entry -> nodeIds.contains(entry.getMember().getNodeId()) && entry.getDraining() != draining)) {
             checkVersion("the drain of " + String.join(", ", nodeIds), expectedVersion, version & Long.MAX_VALUE);
         }
     }

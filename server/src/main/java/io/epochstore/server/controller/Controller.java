@@ -235,7 +235,8 @@ final class Controller {
                     + history.estimateLoad(entry, members.mayHaveBacklog(owner), unserved.contains(owner), nowNanos);
             boolean movable =
                     balancing && entry.getServing() && !entry.getPinned() && !history.hasMovedRecently(nowNanos);
-            placements.add(new ContainerPlacement(containerId, owner, entry.getTarget(), (double) load, movable, entry.getFormatVersion()));
+            placements.add(new ContainerPlacement(
+                    containerId, owner, entry.getTarget(), (double) load, movable, entry.getFormatVersion()));
         }
         return placements;
     }

@@ -215,8 +215,8 @@ final class LiveMembers {
 
     private Set<Long> getOtherDestinations(long member) {
         return selectMembers(other -> other != member
- && getFormatVersion(other) >= getFormatVersion(member)
- && getAvailability(other).isDestination());
+                && getFormatVersion(other) >= getFormatVersion(member)
+                && getAvailability(other).isDestination());
     }
 
     private Availability getAvailability(long member) {

@@ -26,7 +26,9 @@ final class UpgradePolicy {
                 entry.clearTarget().setPinned(false);
             }
             // An owner that still serves proves that the handoff which raised the format has not taken effect.
-            if (!entry.getServing() && entry.getFormatVersion() <= newestFormat && isTooOld(entry.getOwner(), entry, members)) {
+            if (!entry.getServing()
+                    && entry.getFormatVersion() <= newestFormat
+                    && isTooOld(entry.getOwner(), entry, members)) {
                 ContainerEntries.setOwner(entry, entry.getTarget());
             }
         }

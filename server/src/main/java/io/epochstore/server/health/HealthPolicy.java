@@ -75,7 +75,8 @@ public final class HealthPolicy {
                         .thenComparingInt(Input::scorePercent))
                 .forEach(input -> policy.healths.put(
                         input.member(),
-                        input.formatVersion() <= newestIncludedFormat || !input.health().isExcluded()
+                        input.formatVersion() <= newestIncludedFormat
+                                        || !input.health().isExcluded()
                                 ? policy.planMember(input)
                                 : MemberHealth.RETURNED));
         return policy.healths;

@@ -134,7 +134,17 @@ final class StatusPage {
 
     private static String renderNodes(ClusterSnapshot snapshot) {
         var table = new HtmlTable(
-                "Nodes", 6, "Node", "Address", "Zone", "Version", "Role", "State", "Containers", "Append MB/s", "Append memory MB");
+                "Nodes",
+                6,
+                "Node",
+                "Address",
+                "Zone",
+                "Version",
+                "Role",
+                "State",
+                "Containers",
+                "Append MB/s",
+                "Append memory MB");
         long controller = snapshot.view().assignment().getController();
         snapshot.members().stream()
                 .sorted(Comparator.comparing(MemberReport::getNodeId))

@@ -11,7 +11,8 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param movable whether balancing may move it; failover and drain ignore this
  * @param formatVersion the oldest stored format of a member that may receive it
  */
-public record ContainerPlacement(int containerId, long owner, long target, double load, boolean movable, int formatVersion) {
+public record ContainerPlacement(
+        int containerId, long owner, long target, double load, boolean movable, int formatVersion) {
     public static final long NO_MEMBER = 0;
 
     public ContainerPlacement {

@@ -126,8 +126,8 @@ final class LoadBalancer {
         return selectBestTransfer(members.stream()
                 .filter(destination -> !source.isCongested() && !destination.isCongested())
                 .filter(destination -> destination.getLoad() < meanLoad && destination.getHandoffCapacity() > 0)
-                .flatMap(destination ->
-                        source.getMovableContainers(destination).stream().map(container -> createExchange(source, destination, container))));
+                .flatMap(destination -> source.getMovableContainers(destination).stream()
+                        .map(container -> createExchange(source, destination, container))));
     }
 
     private Transfer createExchange(MemberLoad source, MemberLoad destination, ContainerPlacement container) {

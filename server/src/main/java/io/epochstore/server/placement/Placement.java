@@ -1,12 +1,12 @@
 package io.epochstore.server.placement;
 
-import java.util.HashMap;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,7 +47,9 @@ public final class Placement {
             }
         });
         this.meanLoad = current.stream().mapToDouble(ContainerPlacement::load).sum()
-                / getDestinations(ANY_FORMAT).stream().mapToDouble(MemberLoad::getWeight).sum();
+                / getDestinations(ANY_FORMAT).stream()
+                        .mapToDouble(MemberLoad::getWeight)
+                        .sum();
         for (ContainerPlacement container : current) {
             int index = containers.size();
             checkArgument(
@@ -105,8 +107,8 @@ public final class Placement {
     }
 
     private boolean assignUnownedContainers() {
-        List<ContainerPlacement> unowned = selectByDescendingLoad(
-                container -> container.owner() == NO_MEMBER && hasDestination(container));
+        List<ContainerPlacement> unowned =
+                selectByDescendingLoad(container -> container.owner() == NO_MEMBER && hasDestination(container));
         if (unowned.isEmpty()) {
             return false;
         }

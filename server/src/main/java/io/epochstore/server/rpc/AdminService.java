@@ -1,8 +1,5 @@
 package io.epochstore.server.rpc;
 
-import io.epochstore.protocol.Release;
-import io.epochstore.server.assignment.NodeDrains;
-import io.epochstore.protocol.v1.UndrainNodeRequest;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.core.api.Container;
@@ -10,6 +7,7 @@ import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.Release;
 import io.epochstore.protocol.v1.AcceptRestoreRequest;
 import io.epochstore.protocol.v1.AdminResponse;
 import io.epochstore.protocol.v1.AdminServiceGrpc;
@@ -28,6 +26,7 @@ import io.epochstore.protocol.v1.MoveContainerResponse;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.RunMaintenanceRequest;
 import io.epochstore.protocol.v1.SetRetentionPausedRequest;
+import io.epochstore.protocol.v1.UndrainNodeRequest;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Futures;
@@ -35,6 +34,7 @@ import io.epochstore.server.assignment.ClusterOperations;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.assignment.CoordinationException;
 import io.epochstore.server.assignment.DepartedMembers;
+import io.epochstore.server.assignment.NodeDrains;
 import io.epochstore.server.assignment.RetentionPauseReplicator;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;

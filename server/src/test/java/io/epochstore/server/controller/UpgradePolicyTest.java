@@ -16,9 +16,10 @@ import org.junit.jupiter.api.Test;
 class UpgradePolicyTest extends ControllerFixture {
     @BeforeEach
     void startNewerMember() {
-        registrations.replaceAll((_, member) -> member.toBuilder().setFormatVersion(7).build());
-        editAssignment(next ->
-                next.getMembersBuilderList().forEach(entry -> entry.getMemberBuilder().setFormatVersion(7)));
+        registrations.replaceAll(
+                (_, member) -> member.toBuilder().setFormatVersion(7).build());
+        editAssignment(next -> next.getMembersBuilderList()
+                .forEach(entry -> entry.getMemberBuilder().setFormatVersion(7)));
         formatVersion = 8;
         registerMember(4, "node-4");
         controller = new Controller(4);

@@ -129,7 +129,7 @@ class HealthPolicyTest {
                         scoresPercent[index],
                         Exclusion.NOT_EXCLUDED,
                         statuses.getOrDefault((long) index, Status.ACCEPTING),
-0))
+                        0))
                 .toList();
         Map<Long, MemberHealth> planned = HealthPolicy.planHealth(inputs, failedCount, /* recoveryDue= */ true);
         healths.putAll(planned);

@@ -261,7 +261,8 @@ class PlacementTest {
                             (member, availability) -> new MemberPlacement(
                                     availability,
                                     uptimes.getOrDefault(member, Uptime.WARM),
-                                    weights.getOrDefault(member, 1.0), 0)));
+                                    weights.getOrDefault(member, 1.0),
+                                    0)));
         }
 
         /** Plans until nothing changes, and returns the number of handoffs. */

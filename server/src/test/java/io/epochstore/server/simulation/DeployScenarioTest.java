@@ -24,10 +24,11 @@ class DeployScenarioTest {
                 drainNodes(run, batch);
                 for (String host : batch) {
                     assertThat(cluster.getAssignments().countContainers(host)).isZero();
-                    cluster.getNode(host).terminate();
-                    assertThat(run.waitUntil(() -> !cluster.getNode(host).isRunning()))
+                    SimulatedNode node = cluster.getNode(host);
+                    node.terminate();
+                    assertThat(run.waitUntil(() -> !cluster.getNode(host).equals(node)))
+                            .as("the injector restarts the node")
                             .isTrue();
-                    cluster.startNode(host, host);
                 }
                 run.getScheduler().sleep(Duration.ofSeconds(10));
             }
@@ -47,7 +48,8 @@ class DeployScenarioTest {
             List<String> hosts = run.getCluster().getNodeHosts();
             List<String> batch = hosts.subList(1, hosts.size());
             run.getScheduler().sleep(Duration.ofSeconds(30));
-            long movedCount = batch.stream().mapToLong(assignments::countContainers).sum();
+            long movedCount =
+                    batch.stream().mapToLong(assignments::countContainers).sum();
             long epochSum = streamEpochs(assignments).sum();
 
             drainNodes(run, batch);

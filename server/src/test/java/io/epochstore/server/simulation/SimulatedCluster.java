@@ -1,7 +1,7 @@
 package io.epochstore.server.simulation;
 
-import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Futures;
