@@ -87,6 +87,7 @@ final class ErrorReporter implements CommandLine.IExecutionExceptionHandler, Com
                     SEGMENT_SEALED,
                     HISTORY_DIVERGED,
                     SEGMENT_SUSPENDED,
+                    SEGMENT_HELD,
                     OFFSET_TRUNCATED,
                     OFFSET_OUT_OF_RANGE,
                     OFFSET_MISMATCH,

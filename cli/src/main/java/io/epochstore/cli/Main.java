@@ -7,7 +7,9 @@ import io.epochstore.cli.backup.BackupCommands;
 import io.epochstore.cli.backup.RestoreCommand;
 import io.epochstore.cli.client.ClusterCommands;
 import io.epochstore.cli.client.ContainerCommands;
+import io.epochstore.cli.client.DefaultsCommands;
 import io.epochstore.cli.client.GcCommands;
+import io.epochstore.cli.client.HoldCommands;
 import io.epochstore.cli.client.PinCommands;
 import io.epochstore.cli.client.SegmentCommands;
 import io.epochstore.cli.output.StandardOutput;
@@ -51,6 +53,8 @@ public final class Main {
             BucketCommands.class,
             GcCommands.class,
             PinCommands.class,
+            HoldCommands.class,
+            DefaultsCommands.class,
             CommandLine.HelpCommand.class,
             EmulatorCommand.class);
 

@@ -90,6 +90,7 @@ public final class EpochstoreClient implements AutoCloseable {
     private final AppendPipeline appendPipeline;
     private final SubscriptionStreams subscriptionStreams;
     private final AdminClient admin;
+    private final OwnerCalls ownerCalls;
 
     private EpochstoreClient(
             CallDispatcher dispatcher, RoutingTable routes, RouteWatcher watcher, ClientConfig config) {
@@ -102,6 +103,7 @@ public final class EpochstoreClient implements AutoCloseable {
         this.appendPipeline = new AppendPipeline(dispatcher, routes, config);
         this.subscriptionStreams = new SubscriptionStreams(dispatcher, routes, config.subscriptionWindowBytes);
         this.admin = new AdminClient(dispatcher, routes, watcher.getResponsiveNode(), config);
+        this.ownerCalls = new OwnerCalls(dispatcher, routes, config);
         loop.execute(() -> watcher.setReplacementListener(subscriptionStreams::failSubscriptions));
     }
 
@@ -153,9 +155,14 @@ public final class EpochstoreClient implements AutoCloseable {
         return admin;
     }
 
-    /** Creates an empty segment that keeps all its bytes. */
+    /** Returns the calls for legal holds and prefix defaults. */
+    public RuleClient getRules() {
+        return new RuleClient(ownerCalls);
+    }
+
+    /** Creates an empty segment with the {@linkplain RuleClient#setDefaults default policy} of its prefix, or else without limits. */
     public CompletableFuture<SegmentInfo> createSegment(String name) {
-        return createSegment(name, RetentionPolicy.KEEP_ALL);
+        return createSegment(name, CreateSegmentRequest.newBuilder());
     }
 
     /**
@@ -166,11 +173,12 @@ public final class EpochstoreClient implements AutoCloseable {
      * @param name 1 to 255 bytes of UTF-8 without control characters
      */
     public CompletableFuture<SegmentInfo> createSegment(String name, RetentionPolicy retention) {
-        CreateSegmentRequest request = CreateSegmentRequest.newBuilder()
-                .setName(name)
-                .setRetention(retention.toMessage())
-                .setCreationToken(loop.createToken())
-                .build();
+        return createSegment(name, CreateSegmentRequest.newBuilder().setRetention(retention.toMessage()));
+    }
+
+    private CompletableFuture<SegmentInfo> createSegment(String name, CreateSegmentRequest.Builder settings) {
+        CreateSegmentRequest request =
+                settings.setName(name).setCreationToken(loop.createToken()).build();
         return requestSegment(() -> routes.getRouteOfName(name), CREATE, request);
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochstore.protocol.v1.AdminServiceGrpc;
 import io.epochstore.protocol.v1.PinServiceGrpc;
+import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.grpc.Metadata;
@@ -37,6 +38,7 @@ public final class Routing {
     /** Returns whether {@code method} is addressed to the owner of a container. */
     public static boolean isServedByOwner(MethodDescriptor<?, ?> method) {
         return SegmentServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
+                || ProtectionServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
                 || PinServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
                 || OWNER_ADMIN_METHOD_NAMES.contains(method.getFullMethodName());
     }

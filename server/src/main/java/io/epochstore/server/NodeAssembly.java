@@ -37,6 +37,7 @@ import io.epochstore.server.rpc.ClockHistoryExchange;
 import io.epochstore.server.rpc.PeerClient;
 import io.epochstore.server.rpc.PeerService;
 import io.epochstore.server.rpc.PinService;
+import io.epochstore.server.rpc.ProtectionService;
 import io.epochstore.server.rpc.ReadComparison;
 import io.epochstore.server.rpc.RetentionBarrier;
 import io.epochstore.server.rpc.RoutingService;
@@ -151,6 +152,7 @@ public final class NodeAssembly {
                         () -> ServerInterceptors.intercept(segmentService, new CallReceipts.Interceptor())),
                 forwarder.enableForwarding(adminService),
                 forwarder.enableForwarding(new PinService(router)),
+                forwarder.enableForwarding(new ProtectionService(router)),
                 routingService,
                 peerService);
         this.probes = new HealthProbes(

@@ -41,7 +41,9 @@ public final class SegmentCommands {
     @Spec
     private CommandSpec command;
 
-    @Command(name = "create", description = "Create an empty segment. It keeps all its bytes unless a limit is given.")
+    @Command(
+            name = "create",
+            description = "Create an empty segment. Without limits, it gets the defaults of its prefix.")
     void createSegment(
             @Mixin SegmentName name,
             @Mixin RetentionOptions retention,
@@ -50,7 +52,10 @@ public final class SegmentCommands {
         try (EpochstoreClient client = connection.connectClient()) {
             printSegment(
                     printer,
-                    client.createSegment(name.getName(), retention.applyLimits(RetentionPolicy.KEEP_ALL))
+                    (retention.isEmpty()
+                                    ? client.createSegment(name.getName())
+                                    : client.createSegment(
+                                            name.getName(), retention.applyLimits(RetentionPolicy.KEEP_ALL)))
                             .join());
         }
     }

@@ -79,6 +79,8 @@ public interface Container extends SegmentStore {
 
     PinStore getPins();
 
+    RuleStore getRules();
+
     /** Pauses or resumes truncation by retention policies. The setting ends with this instance. */
     CompletableFuture<Void> setRetentionPaused(boolean paused);
 

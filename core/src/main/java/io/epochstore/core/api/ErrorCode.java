@@ -13,6 +13,8 @@ public enum ErrorCode {
     SEGMENT_SEALED,
     /** A repair has suspended the segment, and no operator has resolved it. The exception's offset is the stored length. */
     SEGMENT_SUSPENDED,
+    /** A hold refuses the removal of the segment's bytes. */
+    SEGMENT_HELD,
     /** The container lacks commits of which the caller has a receipt. */
     COMMIT_LOST,
     /** The offset is below the segment's start offset. */

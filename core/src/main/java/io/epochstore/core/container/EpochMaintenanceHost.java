@@ -84,11 +84,18 @@ record EpochMaintenanceHost(
         return publisher.submitTransaction(urgency, body);
     }
 
-    /** A refused truncation is not an error: retention computes it again in its next pass. */
     @Override
     public CompletableFuture<Void> truncateForRetention(long segmentId, long offset, RetentionPolicy expectedPolicy) {
-        SegmentCommand command =
-                SegmentCommand.forRetentionTruncate(segmentId, offset, expectedPolicy, context.epoch());
+        return submitRemoval(SegmentCommand.forRetentionTruncate(segmentId, offset, expectedPolicy, context.epoch()));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteExpiredSegment(long segmentId) {
+        return submitRemoval(SegmentCommand.forExpiry(segmentId, context.epoch()));
+    }
+
+    /** A refusal is not an error: retention computes the removal again in its next pass. */
+    private CompletableFuture<Void> submitRemoval(Command<?> command) {
         submitCommand.accept(command);
         return command.getFuture().handle((_, failure) -> {
             if (failure != null

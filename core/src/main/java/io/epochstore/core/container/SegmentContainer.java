@@ -20,6 +20,7 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.PinStore;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.RuleStore;
 import io.epochstore.core.api.SegmentImports;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.TailListener;
@@ -311,6 +312,11 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     }
 
     @Override
+    public RuleStore getRules() {
+        return new ContainerRuleStore(this);
+    }
+
+    @Override
     public PinStore getPins() {
         return new ContainerPinStore(action -> submitAcrossRenewals(owner -> owner.startMaintenance(action)));
     }
@@ -326,7 +332,7 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
         return submitMaintenance(BackgroundWork::awaitRetentionTruncations);
     }
 
-    private PublicIds getIds() {
+    PublicIds getIds() {
         return new PublicIds(
                 lifecycle::getLineage,
                 publicIds -> submitQuery(queries -> queries.explainAbsences(publicIds, getLineage(), scope)));
@@ -372,14 +378,14 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
         });
     }
 
-    private <T> CompletableFuture<T> submitCommand(Command<T> command) {
+    <T> CompletableFuture<T> submitCommand(Command<T> command) {
         command.setScope(scope);
         command.markPublicIds();
         lifecycle.submitCommand(command);
         return command.getFuture();
     }
 
-    private <T> CompletableFuture<T> submitQuery(Function<SegmentQueries, T> query) {
+    <T> CompletableFuture<T> submitQuery(Function<SegmentQueries, T> query) {
         var tag = new RequestTag(RequestClass.QUERY, tenant);
         return submitAcrossRenewals(owner -> owner.startQuery(queries -> tag.call(() -> query.apply(queries))));
     }

@@ -71,7 +71,7 @@ public final class ErrorMapper {
             case OUTCOME_UNKNOWN -> Errors.REQUEST_TIMED_OUT;
             case OVERLOADED -> Errors.KAFKA_STORAGE_ERROR;
             case SEGMENT_NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
-            case SEGMENT_SEALED, SEGMENT_SUSPENDED -> Errors.POLICY_VIOLATION;
+            case SEGMENT_SEALED, SEGMENT_SUSPENDED, SEGMENT_HELD -> Errors.POLICY_VIOLATION;
             case DATA_CORRUPTED -> Errors.CORRUPT_MESSAGE;
             default -> Errors.UNKNOWN_SERVER_ERROR;
         };

@@ -3,6 +3,7 @@ package io.epochstore.server.listener;
 import com.google.common.collect.ImmutableMap;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AdminServiceGrpc;
+import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
 import io.epochstore.server.health.HealthProbes;
@@ -19,12 +20,20 @@ public record RequestLimit(String methodName, int maxBytes) {
     private static final int MAX_HEALTH_CHECK_BYTES = 1 << 10;
 
     private static final ImmutableMap<String, Integer> MAX_BYTES_BY_METHOD = ImmutableMap.of(
-            SegmentServiceGrpc.getAppendMethod().getFullMethodName(), ProtocolLimits.MAX_MESSAGE_BYTES,
-            SegmentServiceGrpc.getOpenWriterMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
-            SegmentServiceGrpc.getSubscribeMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
-            AdminServiceGrpc.getImportMetadataMethod().getFullMethodName(), ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
-            PeerServiceGrpc.getEchoMethod().getFullMethodName(), 2 * HealthProbes.PAYLOAD_BYTES,
-            HealthGrpc.getCheckMethod().getFullMethodName(), MAX_HEALTH_CHECK_BYTES);
+            SegmentServiceGrpc.getAppendMethod().getFullMethodName(),
+            ProtocolLimits.MAX_MESSAGE_BYTES,
+            SegmentServiceGrpc.getOpenWriterMethod().getFullMethodName(),
+            ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
+            SegmentServiceGrpc.getSubscribeMethod().getFullMethodName(),
+            ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
+            AdminServiceGrpc.getImportMetadataMethod().getFullMethodName(),
+            ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
+            ProtectionServiceGrpc.getChangeRulesMethod().getFullMethodName(),
+            ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
+            PeerServiceGrpc.getEchoMethod().getFullMethodName(),
+            2 * HealthProbes.PAYLOAD_BYTES,
+            HealthGrpc.getCheckMethod().getFullMethodName(),
+            MAX_HEALTH_CHECK_BYTES);
 
     public static RequestLimit forMethod(MethodDescriptor<?, ?> method) {
         String name = method.getFullMethodName();

@@ -120,13 +120,19 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void createSegment(CreateSegmentRequest request, StreamObserver<SegmentResponse> responses) {
+        OptionalLong expectedVersion = Calls.toOptional(request.hasExpectedVersion(), request.getExpectedVersion());
         respondWithSegment(
                 router.getContainerOfName(request.getName()),
-                container -> container.createSegment(
-                        request.getName(),
-                        toPolicy(request.getRetention()),
-                        request.getCreationToken(),
-                        Calls.toOptional(request.hasExpectedVersion(), request.getExpectedVersion())),
+                container -> request.hasRetention()
+                        ? container.createSegment(
+                                request.getName(),
+                                toPolicy(request.getRetention()),
+                                request.getCreationToken(),
+                                expectedVersion)
+                        : container
+                                .getRules()
+                                .createSegmentWithDefaults(
+                                        request.getName(), request.getCreationToken(), expectedVersion),
                 responses);
     }
 
@@ -325,7 +331,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                 pageSize);
     }
 
-    private static RetentionPolicy toPolicy(RetentionLimits limits) {
+    static RetentionPolicy toPolicy(RetentionLimits limits) {
         return new RetentionPolicy(limits.getMaxAgeMillis(), limits.getMaxSizeBytes());
     }
 

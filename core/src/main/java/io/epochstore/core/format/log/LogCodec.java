@@ -10,6 +10,7 @@ import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.RuleCodec;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.log.LogOperation.AppendData;
 import io.epochstore.core.format.log.LogOperation.CreateSegment;
@@ -19,6 +20,7 @@ import io.epochstore.core.format.log.LogOperation.RemoveWriter;
 import io.epochstore.core.format.log.LogOperation.SealSegment;
 import io.epochstore.core.format.log.LogOperation.SetRetention;
 import io.epochstore.core.format.log.LogOperation.TruncateSegment;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.ObjIntConsumer;
 
@@ -35,6 +37,7 @@ final class LogCodec {
     private static final int PUT_ATTRIBUTE = 9;
     private static final int DELETE_ATTRIBUTES = 10;
     private static final int CREATE_SEGMENT_AT_OFFSET = 19;
+    private static final int CHANGE_RULE = 27;
 
     private static final int TYPICAL_OPERATION_BYTES = 48;
 
@@ -114,6 +117,13 @@ final class LogCodec {
                         .writeLong(range.namespace())
                         .writeLong(range.firstIndex())
                         .writeLong(range.lastIndex());
+            case LogOperation.ChangeRule change -> {
+                writer.writeByte(CHANGE_RULE)
+                        .writeVarLong(change.version())
+                        .writeVarLong(change.ruleId())
+                        .writeBoolean(change.rule().isPresent());
+                change.rule().ifPresent(rule -> RuleCodec.writeRule(rule, writer));
+            }
             case SealSegment _ -> writer.writeByte(SEAL_SEGMENT);
             case TruncateSegment truncate -> writer.writeByte(TRUNCATE_SEGMENT).writeVarLong(truncate.startOffset());
             case DeleteSegment delete -> writer.writeByte(DELETE_SEGMENT).writeString(delete.name());
@@ -145,6 +155,16 @@ final class LogCodec {
                 new OpenWriter(
                         segmentId, reader.readUuid(), reader.readVarLong(), reader.readVarLong(), reader.readLong());
             case REMOVE_WRITER -> new RemoveWriter(segmentId, reader.readUuid());
+            case CHANGE_RULE -> {
+                reader.check(
+                        segmentId == LogOperation.ChangeRule.GROUP_ID,
+                        "a rule is in the group of segment %s",
+                        segmentId);
+                yield new LogOperation.ChangeRule(
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readBoolean() ? Optional.of(RuleCodec.readRule(reader)) : Optional.empty());
+            }
             case SEAL_SEGMENT -> new SealSegment(segmentId);
             case TRUNCATE_SEGMENT -> new TruncateSegment(segmentId, reader.readVarLong());
             case DELETE_SEGMENT -> new DeleteSegment(segmentId, reader.readString());

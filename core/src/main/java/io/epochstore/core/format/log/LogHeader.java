@@ -3,6 +3,7 @@ package io.epochstore.core.format.log;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkElementIndex;
 
+import com.google.common.collect.Lists;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
@@ -40,6 +41,8 @@ public final class LogHeader {
     private final int appendCount;
     private final List<LogOperation> controlOperations;
     private final long attributeHeapBytes;
+    /** 1 if the first group holds changes of rules, which belong to no segment; otherwise 0. */
+    private final int firstSegmentIndex;
 
     // One element for each segment.
     private final long[] segmentIds;
@@ -82,6 +85,7 @@ public final class LogHeader {
         reader.expectEnd();
         appendCount = operationCount - controls.size();
         controlOperations = List.copyOf(controls);
+        firstSegmentIndex = !controls.isEmpty() && controls.getFirst() instanceof LogOperation.ChangeRule ? 1 : 0;
         attributeHeapBytes = controls.stream()
                 .mapToLong(operation -> operation instanceof LogOperation.PutAttribute put
                         ? ATTRIBUTE_BYTES + put.attribute().value().getSizeBytes()
@@ -161,7 +165,7 @@ public final class LogHeader {
     }
 
     public Optional<SegmentOperations> findSegment(long segmentId) {
-        int index = Arrays.binarySearch(segmentIds, segmentId);
+        int index = Arrays.binarySearch(segmentIds, firstSegmentIndex, segmentIds.length, segmentId);
         return index < 0 ? Optional.empty() : Optional.of(getSegment(index));
     }
 
@@ -185,6 +189,13 @@ public final class LogHeader {
     /** Returns the operations other than appends, in the order of {@link #segments()}. */
     public List<LogOperation> getControlOperations() {
         return controlOperations;
+    }
+
+    /** Returns the changes of rules in commit order. They also begin {@link #getControlOperations()}. */
+    public List<LogOperation.ChangeRule> getRuleChanges() {
+        return firstSegmentIndex == 0
+                ? List.of()
+                : Lists.transform(sliceControlOperations(0), LogOperation.ChangeRule.class::cast);
     }
 
     private SegmentOperations getSegment(int index) {
@@ -240,12 +251,12 @@ public final class LogHeader {
     private final class SegmentList extends AbstractList<SegmentOperations> implements RandomAccess {
         @Override
         public SegmentOperations get(int index) {
-            return getSegment(checkElementIndex(index, size()));
+            return getSegment(firstSegmentIndex + checkElementIndex(index, size()));
         }
 
         @Override
         public int size() {
-            return segmentIds.length;
+            return segmentIds.length - firstSegmentIndex;
         }
     }
 }

@@ -3,7 +3,9 @@ package io.epochstore.core.format.log;
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.api.WriterKey;
+import java.util.Optional;
 import java.util.UUID;
 
 /** A user operation with its resulting values, so that replay needs neither payloads nor tables. */
@@ -67,6 +69,21 @@ public sealed interface LogOperation {
 
     /** Replaces a segment's retention policy. */
     record SetRetention(long segmentId, RetentionPolicy retention) implements LogOperation {}
+
+    /**
+     * Sets the rule {@code ruleId}, or removes it if {@code rule} is empty.
+     *
+     * @param version the resulting version of the container's rules
+     */
+    record ChangeRule(long version, long ruleId, Optional<SegmentRule> rule) implements LogOperation {
+        /** The group of these operations in a log chunk. No segment has this id. */
+        static final long GROUP_ID = 0;
+
+        @Override
+        public long segmentId() {
+            return GROUP_ID;
+        }
+    }
 
     /** An operation that changes a segment's attributes. */
     sealed interface AttributeOperation extends LogOperation {}

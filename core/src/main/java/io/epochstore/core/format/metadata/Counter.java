@@ -21,7 +21,9 @@ public enum Counter {
     GARBAGE_BYTES(11),
 
     /** The segment id below which the retention queue is complete. */
-    RETENTION_BACKFILL(20);
+    RETENTION_BACKFILL(20),
+    /** The version of the rules, or 0 if there has never been one. */
+    RULES_VERSION(68);
 
     /** The code of the rows that map the end of a suspect interval of commit times to its start. */
     public static final int SUSPECT_INTERVAL_CODE = 12;

@@ -1,6 +1,7 @@
 package io.epochstore.core.format.metadata;
 
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.RuleCodec;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.table.Row;
 import java.util.Arrays;
@@ -52,6 +53,7 @@ public record DecodedRow(
             case PACKS -> codec.decodePack(row);
             case GARBAGE -> codec.decodeGarbage(row);
             case QUARANTINE -> codec.decodeQuarantine(row);
+            case RULES -> codec.decodeValue(row, RuleCodec::readRule);
             case PINS -> codec.decodePin(row);
             case PINNED_KEYS -> codec.decodePinnedKey(row);
             case KNOWN_DAMAGE -> KnownDamageRow.decode(codec, row);

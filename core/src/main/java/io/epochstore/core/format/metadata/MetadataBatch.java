@@ -3,9 +3,12 @@ package io.epochstore.core.format.metadata;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
+import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.RuleCodec;
 import io.epochstore.core.format.table.Row;
 import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.format.table.TableView;
@@ -72,6 +75,19 @@ public final class MetadataBatch extends MetadataView {
         long minStartMillis =
                 Math.min(startMillis, findSuspectStartMillis(endMillis).orElse(startMillis));
         changes.put(RowCodec.encodeNumber(encodeSuspectIntervalKey(endMillis), minStartMillis));
+    }
+
+    /** Sets the rule {@code ruleId}, or removes it if {@code rule} is empty. */
+    public void changeRule(long version, long ruleId, Optional<SegmentRule> rule) {
+        putCounter(Counter.RULES_VERSION, version);
+        byte[] key = Table.RULES.encodeKey(ruleId);
+        var value = new BinaryWriter();
+        rule.ifPresentOrElse(
+                present -> {
+                    RuleCodec.writeRule(present, value);
+                    changes.put(new Row(key, value.toByteArray()));
+                },
+                () -> changes.delete(key));
     }
 
     public void putKnownDamage(KnownDamageRow row) {

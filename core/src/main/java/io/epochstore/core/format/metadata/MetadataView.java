@@ -12,6 +12,7 @@ import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.RuleCodec;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.table.KeyBound;
 import io.epochstore.core.format.table.Row;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -257,6 +259,19 @@ public sealed class MetadataView permits MetadataBatch {
                         Table.DAMAGED_EXTENTS.getEnd(key.epoch(), key.offset()))
                 .findFirst()
                 .isPresent();
+    }
+
+    /** Returns the rules. A container that has never had one reads only a counter. */
+    public RuleSet loadRules() {
+        long version = getCounter(Counter.RULES_VERSION);
+        return version == 0
+                ? RuleSet.EMPTY
+                : new RuleSet(
+                        version,
+                        scanTable(Table.RULES)
+                                .collect(Collectors.toMap(
+                                        row -> codec.decodeKeyField(row.getKey(), 0),
+                                        row -> codec.decodeValue(row, RuleCodec::readRule))));
     }
 
     public Stream<KnownDamageRow> scanKnownDamage() {

@@ -35,6 +35,8 @@ public enum Table {
     ATTRIBUTES(16),
     /** An index of the attributes that expire, by expiry offset. It may list one that has since been replaced or deleted. */
     ATTRIBUTE_EXPIRIES(17),
+    /** Keyed by a number, because a key can become a bound in a permanent epoch record, where a name could not be erased. */
+    RULES(35),
     PINS(20),
     PINNED_KEYS(21),
     LOST_AND_FOUND(22),

@@ -49,6 +49,9 @@ public interface MaintenanceHost {
      */
     CompletableFuture<Void> truncateForRetention(long segmentId, long offset, RetentionPolicy expectedPolicy);
 
+    /** Like {@link #truncateForRetention}, for the deletion of a segment that is still {@linkplain RuleSet#isExpired expired}. */
+    CompletableFuture<Void> deleteExpiredSegment(long segmentId);
+
     /** Blocks until everything committed before the call is in the tables. */
     void checkpointNow();
 

@@ -10,6 +10,7 @@ import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.RetentionRow;
+import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
@@ -47,10 +48,12 @@ public final class RetentionEnforcer {
     private final ExpiryClock clock;
     private final MaintenanceLoop loop;
     private final TruncationGate gate;
+    private final EmptySegmentSweep emptySegments;
 
     // Confined to the loop.
     private CompletableFuture<?> pendingReschedule = CompletableFuture.completedFuture(null);
     private boolean queueComplete;
+    private RuleSet cachedRules = RuleSet.EMPTY;
 
     /** The position in the entries that are due immediately; empty before the first pass. */
     private OptionalLong nextSegmentId = OptionalLong.empty();
@@ -63,6 +66,7 @@ public final class RetentionEnforcer {
         this.settings = settings;
         this.clock = clock;
         this.gate = gate;
+        this.emptySegments = new EmptySegmentSweep(context, settings.batchSize());
         this.loop = new MaintenanceLoop("retention", context);
     }
 
@@ -93,7 +97,9 @@ public final class RetentionEnforcer {
                 .toList();
         List<Evaluation> evaluations = readRows(rows ->
                 context.lookUpInParallel("retention-lookup", entries, entry -> evaluateEntry(rows, entry, timeMillis)));
-        truncateSegments(evaluations);
+        RuleSet rules = loadRules();
+        runRemovals(planTruncations(evaluations, rules));
+        runRemovals(emptySegments.planDeletions(rules));
 
         List<Evaluation> changes = evaluations.stream()
                 .filter(evaluation ->
@@ -180,19 +186,31 @@ public final class RetentionEnforcer {
                 entry, row, offset, dueTimeMillis <= timeMillis + pollMillis ? IMMEDIATELY : dueTimeMillis);
     }
 
-    private void truncateSegments(List<Evaluation> evaluations) {
+    /** Decodes the rules only after they have changed. The state machine checks them again, so an outdated copy removes nothing. */
+    private RuleSet loadRules() {
+        cachedRules = readRows(rows ->
+                rows.getCounter(Counter.RULES_VERSION) == cachedRules.getVersion() ? cachedRules : rows.loadRules());
+        return cachedRules;
+    }
+
+    /** A held segment stays due, so the first pass after its release truncates it. */
+    private List<Supplier<CompletableFuture<Void>>> planTruncations(List<Evaluation> evaluations, RuleSet rules) {
         List<Supplier<CompletableFuture<Void>>> truncations = new ArrayList<>();
         for (Evaluation evaluation : evaluations) {
             long offset = evaluation.truncationOffset();
             evaluation
                     .segment()
-                    .filter(segment -> offset > segment.startOffset())
+                    .filter(segment -> offset > segment.startOffset() && !rules.isHeld(segment.name()))
                     .ifPresent(segment -> truncations.add(() ->
                             context.host().truncateForRetention(segment.segmentId(), offset, segment.retention())));
         }
-        if (!truncations.isEmpty()) {
-            gate.runBatch(() -> CompletableFuture.allOf(
-                    truncations.stream().map(Supplier::get).toArray(CompletableFuture<?>[]::new)));
+        return truncations;
+    }
+
+    private void runRemovals(List<Supplier<CompletableFuture<Void>>> removals) {
+        if (!removals.isEmpty()) {
+            gate.runBatch(() ->
+                    CompletableFuture.allOf(removals.stream().map(Supplier::get).toArray(CompletableFuture<?>[]::new)));
         }
     }
 

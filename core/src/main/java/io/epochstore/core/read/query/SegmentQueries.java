@@ -16,6 +16,7 @@ import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.OffsetRange;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.read.range.SegmentReader;
 import io.epochstore.core.read.range.SegmentReaders;
@@ -121,6 +122,12 @@ public final class SegmentQueries {
                 .limit(limit)
                 .map(Map.Entry::getValue)
                 .toList();
+    }
+
+    public List<SegmentRule> listRules(NameScope scope) {
+        Rejections.checkAccess("", scope);
+        return readLinearizably(
+                snapshot -> snapshot.loadRules().getRulesById().values().asList());
     }
 
     public long findOffset(long segmentId, long timeMillis, NameScope scope) {

@@ -88,6 +88,7 @@ public final class ChangedRows {
                 batch.deleteSegmentName(delete.name());
                 batch.putPendingMark(delete.segmentId());
             }
+            case LogOperation.ChangeRule change -> batch.changeRule(change.version(), change.ruleId(), change.rule());
             case LogOperation.SealSegment _,
                     LogOperation.SetRetention _,
                     LogOperation.WriterOperation _,

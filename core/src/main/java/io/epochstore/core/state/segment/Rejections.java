@@ -7,6 +7,7 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.NameScope;
+import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.Suspension;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,15 @@ public final class Rejections {
                 ErrorCode.VERSION_MISMATCH,
                 subject + " has version " + currentVersion + "; the request states " + expectedVersion,
                 currentVersion);
+    }
+
+    public static void checkNotHeld(String segmentName, RuleSet rules) {
+        rules.findHold(segmentName).ifPresent(hold -> {
+            throw new ContainerException(
+                    ErrorCode.SEGMENT_HELD,
+                    "segment '%s' is under the hold '%s'"
+                            .formatted(segmentName, hold.key().holdName()));
+        });
     }
 
     public static void checkNotSuspended(SegmentState segment) {

@@ -38,7 +38,10 @@ public final class SegmentTransition {
                 row.toBuilder().setStartOffset(truncate.startOffset()).build();
             case LogOperation.SetRetention change ->
                 row.toBuilder().replaceRetention(change.retention()).build();
-            case LogOperation.OpenWriter _, LogOperation.RemoveWriter _, LogOperation.AttributeOperation _ -> row;
+            case LogOperation.ChangeRule _,
+                    LogOperation.OpenWriter _,
+                    LogOperation.RemoveWriter _,
+                    LogOperation.AttributeOperation _ -> row;
         };
     }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.log.LogHeader;
@@ -13,6 +14,7 @@ import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.SegmentRow;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -169,6 +172,25 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
                 writers.keySet(), (key, row) -> row.ifPresent(requireNonNull(writers.get(key))::mergeStoredRow));
         writers.values().removeIf(writer -> writer.getGeneration() == 0);
         return writers;
+    }
+
+    public RuleSet loadRules() {
+        return applyRuleChanges(
+                tables.loadRules(),
+                log.stream()
+                        .flatMap(chunk -> chunk.getHeader().getRuleChanges().stream())
+                        .toList());
+    }
+
+    /** Returns {@code base} after {@code changes}, which are in commit order. */
+    public static RuleSet applyRuleChanges(RuleSet base, List<LogOperation.ChangeRule> changes) {
+        if (changes.isEmpty()) {
+            return base;
+        }
+        Map<Long, SegmentRule> rules = new TreeMap<>(base.getRulesById());
+        changes.forEach(
+                change -> rules.compute(change.ruleId(), (_, _) -> change.rule().orElse(null)));
+        return new RuleSet(changes.getLast().version(), rules);
     }
 
     public Counters loadCounters() {

@@ -71,7 +71,7 @@ public final class ContainerInspector {
             return journal.listLogCopies(journal.logStart() + chunkCount).getFirst();
         }
 
-        Snapshot toSnapshot() {
+        public Snapshot toSnapshot() {
             return new Snapshot(metadata, liveLog);
         }
     }

@@ -27,6 +27,7 @@ import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -128,9 +129,8 @@ public final class ObjectDecoder {
     }
 
     private static LogContent describeLog(LogHeader header) {
-        List<LogOperation> operations = header.segments().stream()
-                .flatMap(segment -> segment.decodeOperations().stream())
-                .toList();
+        List<LogOperation> operations = new ArrayList<>();
+        header.forEachOperation(operations::add);
         return new LogContent(header.committedOffset(), header.commitTimeMillis(), header.sizeBytes(), operations);
     }
 

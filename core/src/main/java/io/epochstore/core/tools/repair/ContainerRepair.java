@@ -107,7 +107,7 @@ final class ContainerRepair {
     private boolean tryDecide(RepairContext context, Decision decision) {
         int containerId = context.getContainerId();
         var inspector = new ContainerInspector(context.getStore(), context.getEnvironment(), new BlockCache(0));
-        if (!inspector.runQuery(version -> DecisionApplier.hasEffect(decision, containerId, version.metadata()))) {
+        if (!inspector.runQuery(version -> DecisionApplier.hasEffect(decision, containerId, version.toSnapshot()))) {
             return true;
         }
         Optional<RepairReport> report = tryRebuild(context);

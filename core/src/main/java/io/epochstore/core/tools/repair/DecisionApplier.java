@@ -2,11 +2,15 @@ package io.epochstore.core.tools.repair;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.metadata.LostAndFoundRow;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Suspension;
+import io.epochstore.core.state.segment.Rejections;
+import io.epochstore.core.state.segment.Snapshot;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,11 +22,13 @@ import java.util.stream.Collectors;
 final class DecisionApplier {
     private final SegmentDrafts segments;
     private final LostAndFound lostAndFound;
+    private final RuleSet rules;
     private final List<SegmentRow> resolvedRows = new ArrayList<>();
     private final Set<Long> renewedIds = new HashSet<>();
     private boolean released;
 
-    DecisionApplier(SegmentDrafts segments, LostAndFound lostAndFound) {
+    DecisionApplier(SegmentDrafts segments, LostAndFound lostAndFound, RuleSet rules) {
+        this.rules = rules;
         this.segments = segments;
         this.lostAndFound = lostAndFound;
     }
@@ -30,14 +36,23 @@ final class DecisionApplier {
     /**
      * Returns whether {@code decision} would change {@code rows}. Blocks.
      *
-     * @throws IllegalStateException if it is a release that must be refused
+     * @throws IllegalStateException if it must be refused
      */
-    static boolean hasEffect(Decision decision, int containerId, MetadataView rows) {
+    static boolean hasEffect(Decision decision, int containerId, Snapshot snapshot) {
+        MetadataView rows = snapshot.tables();
+        RuleSet rules = snapshot.loadRules();
         return switch (decision) {
-            case Decision.Resolve resolve ->
-                rows.scanSegments(0)
-                        .anyMatch(
-                                row -> row.isSuspended() && resolve.isSelected().test(row.name()));
+            case Decision.Resolve resolve -> {
+                List<String> names = rows.scanSegments(0)
+                        .filter(SegmentRow::isSuspended)
+                        .map(SegmentRow::name)
+                        .filter(resolve.isSelected())
+                        .toList();
+                if (resolve.action() == Decision.Action.DELETE) {
+                    names.forEach(name -> Rejections.checkNotHeld(name, rules));
+                }
+                yield !names.isEmpty();
+            }
             case Decision.Adopt adopt -> rows.scanLostAndFound().anyMatch(row -> isAdopted(adopt, row));
             case Decision.Release release -> {
                 long suspendedCount =
@@ -53,6 +68,10 @@ final class DecisionApplier {
                         "container %s was not released: lost+found has %s entries. Adopt or export them, or add --discard-lost-and-found",
                         containerId,
                         entryCount);
+                checkState(
+                        rows.scanLostAndFound().noneMatch(row -> mayBeHeld(row, rules)),
+                        "container %s was not released: lost+found may have bytes that are under a hold. Adopt them, or release the hold",
+                        containerId);
                 yield entryCount > 0 || RepairPins.hasReleasablePin(rows);
             }
         };
@@ -74,12 +93,15 @@ final class DecisionApplier {
         segments.listLiveSegments().stream()
                 .filter(segment -> segment.getStoredSuspension() != Suspension.NONE
                         && segment.findName().filter(resolve.isSelected()).isPresent())
+                .filter(segment -> resolve.action() != Decision.Action.DELETE
+                        || segment.findName().filter(rules::isHeld).isEmpty())
                 .forEach(segment -> resolveSegment(segment, resolve));
     }
 
     /** Must follow the rebuild of the extents. Has no effect if another repair or this rebuild has added a reason to refuse it. */
     void release(Decision.Release release) {
         released = segments.listLiveSegments().stream().allMatch(segment -> segment.getSuspension() == Suspension.NONE)
+                && lostAndFound.listRows().stream().noneMatch(row -> mayBeHeld(row, rules))
                 && (release.discardsLostAndFound() || lostAndFound.listRows().isEmpty());
         if (released) {
             lostAndFound.listRows().stream()
@@ -102,6 +124,13 @@ final class DecisionApplier {
 
     boolean isReleased() {
         return released;
+    }
+
+    /** An entry without a name may belong to any segment. */
+    private static boolean mayBeHeld(LostAndFoundRow row, RuleSet rules) {
+        return row.name().isEmpty()
+                ? rules.getRulesById().values().stream().anyMatch(SegmentRule.Hold.class::isInstance)
+                : rules.isHeld(row.name());
     }
 
     private static boolean isAdopted(Decision.Adopt adopt, LostAndFoundRow row) {

@@ -139,7 +139,7 @@ final class Rebuild {
         rows.replayLog(survey, tailLossCause);
         survey.ancestry().writeLineage(output);
         segments.dropSupersededSegments();
-        var decider = new DecisionApplier(segments, lostAndFound);
+        var decider = new DecisionApplier(segments, lostAndFound, output.loadRules());
         if (findDecision() instanceof Decision.Adopt adopt) {
             decider.adoptSegments(adopt, findDefaultLossCause());
         }

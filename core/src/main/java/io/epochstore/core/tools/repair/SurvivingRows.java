@@ -64,6 +64,7 @@ final class SurvivingRows {
     private final Set<ChunkKey> markedKeys = new HashSet<>();
     private boolean tailLost;
     private long nextSerial = 1;
+    private long rulesVersion;
     private long lastCommitTimeMillis;
 
     /** Reads the rows into {@code segments} and {@code lostAndFound}, and copies those that need no repair to {@code output}. Blocks. */
@@ -98,6 +99,7 @@ final class SurvivingRows {
             }
         }
         AttributeRows.writeRows(Lists.transform(replayed, StoredLogHeader::header), () -> output);
+        finishRules();
         tailLossCause.ifPresent(this::addLostOperations);
         tailLost = tailLossCause.isPresent();
         for (LiveChunk chunk : CommitTimeBound.dateInheritedLog(replayed, survey.fencedByMillis())) {
@@ -112,6 +114,17 @@ final class SurvivingRows {
             segments.getSegments().stream()
                     .filter(segment -> segment.getRetention().maxAgeMillis() > 0)
                     .forEach(SegmentDraft::addLostMetadata);
+        }
+    }
+
+    /** A lost rule may have been a hold on any segment, so all are suspended until an operator has checked the holds. */
+    private void finishRules() {
+        if (rulesVersion > 0) {
+            output.putCounter(Counter.RULES_VERSION, rulesVersion);
+        }
+        if ((rulesVersion > 0 || !isCounterProved(Counter.RULES_VERSION))
+                && tables.findLossCause(Table.RULES.encodeKey()).isPresent()) {
+            segments.getSegments().forEach(SegmentDraft::addLostMetadata);
         }
     }
 
@@ -195,6 +208,7 @@ final class SurvivingRows {
             case SEGMENT_NAMES -> nameEntries.add(entry);
             case SEGMENTS -> addSegment(entry);
             case SEGMENT_PROGRESS -> addProgress(entry);
+            case RULES -> addRule(entry);
             case WRITERS -> entry.streamValues().map(codec::decodeWriter).forEach(writers::mergeRow);
             case PACKS -> entry.streamValues().map(codec::decodePack).forEach(page -> packs.put(page.key(), page));
             case LOST_AND_FOUND ->
@@ -221,6 +235,12 @@ final class SurvivingRows {
         }
     }
 
+    /** Also restores the version, without which the rules are not read. */
+    private void addRule(SurvivingTables.Entry entry) {
+        copyRow(entry);
+        rulesVersion = Math.max(rulesVersion, Table.decodeField(entry.getKey(), 0));
+    }
+
     private void copyRow(SurvivingTables.Entry entry) {
         entry.findLikelyValue().ifPresent(output.getChanges()::put);
     }
@@ -240,6 +260,8 @@ final class SurvivingRows {
             segments.setListedSerialLimit(listedValue);
         } else if (code == Counter.LAST_COMMIT_TIME.getCode()) {
             lastCommitTimeMillis = maxValue;
+        } else if (code == Counter.RULES_VERSION.getCode()) {
+            rulesVersion = Math.max(rulesVersion, maxValue);
         } else if (code == Counter.SUSPECT_INTERVAL_CODE) {
             entry.streamValues()
                     .forEach(row ->
@@ -302,6 +324,10 @@ final class SurvivingRows {
     private void replayChunk(LogHeader header) {
         long commitTimeMillis = header.commitTimeMillis();
         lastCommitTimeMillis = Math.max(lastCommitTimeMillis, commitTimeMillis);
+        for (LogOperation.ChangeRule change : header.getRuleChanges()) {
+            output.changeRule(change.version(), change.ruleId(), change.rule());
+            rulesVersion = Math.max(rulesVersion, change.version());
+        }
         for (SegmentOperations section : header.segments()) {
             segments.requireSegment(section.segmentId()).replaySection(section);
             nextSerial = Math.max(nextSerial, section.segmentId() / Format.MAX_CONTAINERS + 1);

@@ -12,6 +12,7 @@ final class CachedRows implements AutoCloseable {
     final NameRows names;
     final WriterRows writers;
     final AttributeCache attributes;
+    final RuleCache rules = new RuleCache();
 
     private final RowTable<?, ?>[] tables;
     private final RowCacheBudget.Share share;
@@ -23,17 +24,25 @@ final class CachedRows implements AutoCloseable {
         names = new NameRows(maxRowCount, hashSeed);
         writers = new WriterRows(maxRowCount, hashSeed);
         attributes = new AttributeCache(maxRowCount, hashSeed);
-        tables = new RowTable<?, ?>[] {segments, names, writers, attributes};
+        tables = new RowTable<?, ?>[] {segments, names, writers, attributes, rules};
     }
 
     boolean hasUnloadedRows() {
-        return segments.hasUnloaded() || names.hasUnloaded() || writers.hasUnloaded() || attributes.hasUnloaded();
+        return segments.hasUnloaded()
+                || names.hasUnloaded()
+                || writers.hasUnloaded()
+                || attributes.hasUnloaded()
+                || rules.hasUnloaded();
     }
 
     /** Returns the load of the rows pinned since the previous call. */
     RowLoad planLoad() {
         return new RowLoad(
-                segments.takeUnloaded(), names.takeUnloaded(), writers.takeUnloaded(), attributes.takeUnloaded());
+                segments.takeUnloaded(),
+                names.takeUnloaded(),
+                writers.takeUnloaded(),
+                attributes.takeUnloaded(),
+                rules.takeUnloaded());
     }
 
     /** Takes the excess from the largest table first, so that short-lived writers do not displace their segments. */
@@ -54,6 +63,10 @@ final class CachedRows implements AutoCloseable {
     }
 
     private long getSizeBytes() {
-        return segments.getSizeBytes() + names.getSizeBytes() + writers.getSizeBytes() + attributes.getSizeBytes();
+        return segments.getSizeBytes()
+                + names.getSizeBytes()
+                + writers.getSizeBytes()
+                + attributes.getSizeBytes()
+                + rules.getSizeBytes();
     }
 }

@@ -6,6 +6,7 @@ import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.write.commit.Charges;
 import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Creates a segment. */
 public final class CreateCommand extends Command<SegmentInfo> {
@@ -13,19 +14,21 @@ public final class CreateCommand extends Command<SegmentInfo> {
     private static final long MAX_START_OFFSET = 1L << 62;
 
     private final String name;
-    private final RetentionPolicy retention;
+    /** Null for the default of the name's prefix. */
+    private final @Nullable RetentionPolicy requestedRetention;
+
     private final long creationToken;
     private final long startOffset;
     private final OptionalLong expectedVersion;
 
     public CreateCommand(
             String name,
-            RetentionPolicy retention,
+            @Nullable RetentionPolicy requestedRetention,
             long creationToken,
             long startOffset,
             OptionalLong expectedVersion) {
         this.name = name;
-        this.retention = retention;
+        this.requestedRetention = requestedRetention;
         this.creationToken = creationToken;
         this.startOffset = startOffset;
         this.expectedVersion = expectedVersion;
@@ -46,10 +49,15 @@ public final class CreateCommand extends Command<SegmentInfo> {
     @Override
     void pinRows(CachedRows rows, long serial) {
         rows.names.pin(name, serial);
+        if (requestedRetention == null) {
+            rows.rules.pinRules(serial);
+        }
     }
 
     @Override
     SegmentInfo apply(StateMachine machine, long serial) {
+        RetentionPolicy retention =
+                requestedRetention == null ? machine.getRules().getDefaultRetention(name) : requestedRetention;
         return new SegmentInfo(
                 machine.createSegment(name, retention, creationToken, startOffset, expectedVersion, serial),
                 name,

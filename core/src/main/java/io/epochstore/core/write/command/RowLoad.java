@@ -6,6 +6,7 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.metadata.AttributeTables;
+import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.AttributeRows;
 import io.epochstore.core.state.segment.CommittedState;
@@ -22,7 +23,8 @@ record RowLoad(
         RowTable.Load<Long, SegmentState> segments,
         RowTable.Load<String, NameRows.Binding> names,
         RowTable.Load<WriterKey, WriterState> writers,
-        RowTable.Load<AttributeTables.Key, Attribute> attributes) {
+        RowTable.Load<AttributeTables.Key, Attribute> attributes,
+        RowTable.Load<Integer, RuleSet> rules) {
     private static final int MAX_CONCURRENT_ROW_READS = 256;
 
     /**
@@ -34,6 +36,7 @@ record RowLoad(
                 readRows(context, state, segments, Snapshot::loadSegments),
                 readRows(context, state, writers, Snapshot::loadWriters),
                 readRows(context, state, attributes, AttributeRows::loadAll),
+                readRows(context, state, rules, RuleCache::loadRules),
                 readRows(context, state, names, RowLoad::loadNames));
         return () -> actions.forEach(Runnable::run);
     }
@@ -65,6 +68,7 @@ record RowLoad(
         names.installFailure(failure);
         writers.installFailure(failure);
         attributes.installFailure(failure);
+        rules.installFailure(failure);
     }
 
     private static Map<String, NameRows.Binding> loadNames(Snapshot snapshot, List<String> names) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A row is evicted only after the last command that pinned it has been applied and its changes have committed, so a
  * reload from a later snapshot restores the same value.
  */
-abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, AttributeCache {
+abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, AttributeCache, RuleCache {
     /** The heap size of a row with its share of the empty ones. */
     static final int ROW_BYTES = 208;
 

@@ -7,9 +7,8 @@ import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.write.commit.Charges;
-import java.util.Optional;
+import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 
 /** Changes one existing segment. A seal or truncation that is already in effect succeeds without a log operation. */
@@ -18,29 +17,49 @@ public final class SegmentCommand extends Command<SegmentInfo> {
 
     private long segmentId;
     private final long requiredEpoch;
-    private final Function<SegmentState, Optional<LogOperation>> planOperation;
+    private final boolean needsRules;
+    private final Planner planner;
 
-    private SegmentCommand(long segmentId, Function<SegmentState, Optional<LogOperation>> planOperation) {
-        this(segmentId, ANY_EPOCH, planOperation);
+    /** Returns the operations of a command, or throws its refusal. It changes nothing. */
+    private interface Planner {
+        List<LogOperation> planOperations(SegmentState segment, StateMachine machine);
     }
 
-    private SegmentCommand(
-            long segmentId, long requiredEpoch, Function<SegmentState, Optional<LogOperation>> planOperation) {
+    private SegmentCommand(long segmentId, long requiredEpoch, boolean needsRules, Planner planner) {
         this.segmentId = segmentId;
         this.requiredEpoch = requiredEpoch;
-        this.planOperation = planOperation;
+        this.needsRules = needsRules;
+        this.planner = planner;
+    }
+
+    private static SegmentCommand forChange(long segmentId, Planner planner) {
+        return new SegmentCommand(segmentId, ANY_EPOCH, /* needsRules= */ false, planner);
+    }
+
+    /** Returns a command whose operations remove bytes, which a hold refuses. */
+    private static SegmentCommand forRemoval(long segmentId, long requiredEpoch, Planner planner) {
+        return new SegmentCommand(
+                segmentId,
+                requiredEpoch,
+                /* needsRules= */ true,
+                (segment, machine) -> {
+                    List<LogOperation> operations = planner.planOperations(segment, machine);
+                    if (!operations.isEmpty()) {
+                        Rejections.checkNotHeld(segment.getName(), machine.getRules());
+                    }
+                    return operations;
+                });
     }
 
     public static SegmentCommand forSeal(long segmentId) {
-        return new SegmentCommand(
+        return forChange(
                 segmentId,
-                segment -> segment.isSealed()
-                        ? Optional.empty()
-                        : Optional.of(new LogOperation.SealSegment(segment.getId())));
+                (segment, _) ->
+                        segment.isSealed() ? List.of() : List.of(new LogOperation.SealSegment(segment.getId())));
     }
 
     public static SegmentCommand forTruncate(long segmentId, long offset) {
-        return new SegmentCommand(segmentId, segment -> planTruncate(segment, offset));
+        return forRemoval(segmentId, ANY_EPOCH, (segment, _) -> planTruncate(segment, offset));
     }
 
     /**
@@ -49,48 +68,59 @@ public final class SegmentCommand extends Command<SegmentInfo> {
      */
     public static SegmentCommand forRetentionTruncate(
             long segmentId, long offset, RetentionPolicy expectedPolicy, long epoch) {
-        return new SegmentCommand(
+        return forRemoval(
                 segmentId,
                 epoch,
-                segment -> segment.getRetention().equals(expectedPolicy)
-                        ? planTruncate(segment, offset)
-                        : Optional.empty());
+                (segment, _) ->
+                        segment.getRetention().equals(expectedPolicy) ? planTruncate(segment, offset) : List.of());
+    }
+
+    /** Deletes the segment if the rules still let it expire, and only in {@code epoch}. */
+    public static SegmentCommand forExpiry(long segmentId, long epoch) {
+        return forRemoval(
+                segmentId,
+                epoch,
+                (segment, machine) -> machine.getRules().isExpired(segment.toRow()) ? planDelete(segment) : List.of());
     }
 
     public static SegmentCommand forSetRetention(
             long segmentId, RetentionPolicy retention, OptionalLong expectedVersion) {
-        return new SegmentCommand(
+        return forChange(
                 segmentId,
-                segment -> planSetRetention(segment, retention, expectedVersion.orElse(segment.getRetentionVersion())));
+                (segment, _) ->
+                        planSetRetention(segment, retention, expectedVersion.orElse(segment.getRetentionVersion())));
     }
 
     public static SegmentCommand forDelete(long segmentId) {
-        return new SegmentCommand(
-                segmentId, segment -> Optional.of(new LogOperation.DeleteSegment(segment.getId(), segment.getName())));
+        return forRemoval(segmentId, ANY_EPOCH, (segment, _) -> planDelete(segment));
+    }
+
+    private static List<LogOperation> planDelete(SegmentState segment) {
+        return List.of(new LogOperation.DeleteSegment(segment.getId(), segment.getName()));
     }
 
     /** An unchanged policy is logged too, because only a new version refuses the delayed copies of earlier requests. */
-    private static Optional<LogOperation> planSetRetention(
+    private static List<LogOperation> planSetRetention(
             SegmentState segment, RetentionPolicy retention, long expectedVersion) {
         long version = segment.getRetentionVersion();
         if (expectedVersion == version) {
-            return Optional.of(new LogOperation.SetRetention(segment.getId(), retention));
+            return List.of(new LogOperation.SetRetention(segment.getId(), retention));
         }
         if (expectedVersion >= SegmentRow.FIRST_RETENTION_VERSION
                 && expectedVersion < version
                 && segment.getRetention().equals(retention)) {
-            return Optional.empty();
+            return List.of();
         }
         throw Rejections.newVersionMismatch(
                 "the retention policy of segment " + segment.getId(), expectedVersion, version);
     }
 
-    private static Optional<LogOperation> planTruncate(SegmentState segment, long offset) {
+    private static List<LogOperation> planTruncate(SegmentState segment, long offset) {
         Rejections.checkAtLeast("offset", offset, 0);
         Rejections.checkWithinLength(segment, offset);
         return offset <= segment.getStartOffset()
-                ? Optional.empty()
-                : Optional.of(new LogOperation.TruncateSegment(segment.getId(), offset));
+                ? List.of()
+                : List.of(new LogOperation.TruncateSegment(segment.getId(), offset));
     }
 
     @Override
@@ -106,6 +136,9 @@ public final class SegmentCommand extends Command<SegmentInfo> {
     @Override
     void pinRows(CachedRows rows, long serial) {
         rows.segments.pin(segmentId, serial);
+        if (needsRules) {
+            rows.rules.pinRules(serial);
+        }
     }
 
     @Override
@@ -115,7 +148,8 @@ public final class SegmentCommand extends Command<SegmentInfo> {
         Rejections.checkNotSuspended(segment);
         SegmentInfo previous = segment.toInfo();
         if (requiredEpoch == ANY_EPOCH || requiredEpoch == machine.getEpoch()) {
-            planOperation.apply(segment).ifPresent(operation -> machine.changeSegment(segment, operation, serial));
+            planner.planOperations(segment, machine)
+                    .forEach(operation -> machine.changeSegment(segment, operation, serial));
         }
         return segment.isDeleted() ? previous : segment.toInfo();
     }

@@ -12,6 +12,7 @@ import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
@@ -105,6 +106,16 @@ final class StateMachine {
         rows.segments.put(segmentId, new SegmentState(create), commandSerial);
         log.addOperation(create);
         return segmentId;
+    }
+
+    /** Returns the pinned rules. */
+    RuleSet getRules() {
+        return rows.rules.getRules();
+    }
+
+    void changeRules(List<LogOperation.ChangeRule> changes, long commandSerial) {
+        rows.rules.putRules(Snapshot.applyRuleChanges(getRules(), changes), commandSerial);
+        changes.forEach(log::addOperation);
     }
 
     long getEpoch() {

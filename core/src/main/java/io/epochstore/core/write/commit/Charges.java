@@ -3,8 +3,10 @@ package io.epochstore.core.write.commit;
 import com.google.common.base.Utf8;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation;
+import java.util.List;
 
 /**
  * What requests and operations are charged to the append budget.
@@ -43,6 +45,18 @@ public final class Charges {
         return Math.max(payloadBytes + appendCount * OPERATION_BYTES, BATCH_BYTES + appendCount * APPEND_BYTES);
     }
 
+    public static long computeForRuleChanges(List<SegmentRule> rules, int removalCount) {
+        return CALL_BYTES
+                + (long) (rules.size() + removalCount) * OPERATION_BYTES
+                + rules.stream().mapToLong(Charges::computeForRuleText).sum();
+    }
+
+    private static int computeForRuleText(SegmentRule rule) {
+        String reason = rule instanceof SegmentRule.Hold hold ? hold.reason() : "";
+        return NAME_MULTIPLIER
+                * Utf8.encodedLength(rule.key().holdName() + rule.key().name() + reason);
+    }
+
     public static long computeForOpenings(long writerCount) {
         return CALL_BYTES + writerCount * OPENING_BYTES;
     }
@@ -75,6 +89,8 @@ public final class Charges {
                     case LogOperation.DeleteSegment delete -> NAME_MULTIPLIER * Utf8.encodedLength(delete.name());
                     case LogOperation.PutAttribute put ->
                         NAME_MULTIPLIER * put.attribute().value().getSizeBytes();
+                    case LogOperation.ChangeRule change ->
+                        change.rule().map(Charges::computeForRuleText).orElse(0);
                     default -> 0;
                 };
     }

@@ -57,6 +57,7 @@ public final class Errors {
             case SEGMENT_EXISTS -> ErrorReason.SEGMENT_EXISTS;
             case SEGMENT_SEALED -> ErrorReason.SEGMENT_SEALED;
             case COMMIT_LOST -> ErrorReason.COMMIT_LOST;
+            case SEGMENT_HELD -> ErrorReason.SEGMENT_HELD;
             case SEGMENT_SUSPENDED -> ErrorReason.SEGMENT_SUSPENDED;
             case OFFSET_TRUNCATED -> ErrorReason.OFFSET_TRUNCATED;
             case OFFSET_OUT_OF_RANGE -> ErrorReason.OFFSET_OUT_OF_RANGE;

@@ -1,0 +1,92 @@
+package io.epochstore.cli.client;
+
+import io.epochstore.cli.config.SegmentName;
+import io.epochstore.cli.output.CommandFailedException;
+import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.cli.output.ResultPrinter;
+import io.epochstore.cli.output.TextTable;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.RetentionPolicy;
+import io.epochstore.client.RuleClient;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code defaults} subcommands. */
+@Command(
+        name = "defaults",
+        description = "Manage the default retention of prefixes, and the expiry of their empty segments.")
+public final class DefaultsCommands {
+    @Command(
+            name = "set",
+            description =
+                    "Replace the defaults of a prefix. The limits apply to segments that are created without any from now on.")
+    void setDefaults(
+            @Parameters(
+                            paramLabel = "PREFIX",
+                            description = "Only a name's longest prefix with defaults applies to it.")
+                    String prefix,
+            @Mixin RetentionOptions retention,
+            @Option(
+                            names = "--delete-empty",
+                            description = "Delete each sealed segment, existing or future, once it retains no byte.")
+                    boolean deletesEmptySegments,
+            @Mixin ConnectionOptions connection,
+            @Mixin ResultPrinter printer) {
+        var defaults = new RuleClient.Defaults(
+                SegmentName.requireDecoded(prefix),
+                retention.applyLimits(RetentionPolicy.KEEP_ALL),
+                deletesEmptySegments,
+                List.of());
+        try (EpochstoreClient client = connection.connectClient()) {
+            client.getRules()
+                    .setDefaults(prefix, defaults.retention(), deletesEmptySegments)
+                    .join();
+            printer.printResult(defaults, formatDefaults(List.of(defaults)));
+        }
+    }
+
+    @Command(name = "clear", description = "Remove the defaults of a prefix. Existing segments keep their limits.")
+    void clearDefaults(
+            @Parameters(paramLabel = "PREFIX", description = "The prefix, as 'defaults list' prints it.") String prefix,
+            @Mixin ConnectionOptions connection,
+            @Mixin ResultPrinter printer) {
+        try (EpochstoreClient client = connection.connectClient()) {
+            if (client.getRules().listDefaults().join().stream()
+                    .noneMatch(defaults -> defaults.prefix().equals(prefix))) {
+                throw new CommandFailedException(ExitCodes.NOT_FOUND, "prefix '" + prefix + "' has no defaults");
+            }
+            client.getRules().clearDefaults(prefix).join();
+            printer.printResult(Map.of("prefix", prefix), "Cleared the defaults of prefix '" + prefix + "'");
+        }
+    }
+
+    @Command(name = "list", description = "Print all defaults. Exits with 4 if the containers disagree.")
+    void listDefaults(@Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
+        try (EpochstoreClient client = connection.connectClient()) {
+            List<RuleClient.Defaults> all = client.getRules().listDefaults().join();
+            printer.printResult(Map.of("defaults", all), formatDefaults(all));
+            if (all.stream()
+                    .anyMatch(defaults -> !defaults.missingContainerIds().isEmpty())) {
+                throw new CommandFailedException(
+                        ExitCodes.CONFLICT,
+                        "some defaults are only partly in force; repeat their 'defaults set' or 'defaults clear'");
+            }
+        }
+    }
+
+    private static String formatDefaults(List<RuleClient.Defaults> all) {
+        return TextTable.formatTable(
+                "PREFIX MAX_AGE_MILLIS MAX_SIZE_BYTES EMPTY_SEALED STATE",
+                all.stream()
+                        .map(defaults -> List.of(
+                                "'" + defaults.prefix() + "'",
+                                defaults.retention().maxAgeMillis(),
+                                defaults.retention().maxSizeBytes(),
+                                defaults.deletesEmptySegments() ? "delete" : "keep",
+                                HoldCommands.describeState(defaults.missingContainerIds()))));
+    }
+}
