@@ -1,4 +1,4 @@
-# Inherited logs that could not checkpoint blocked other takeovers (partly open)
+# Inherited logs that could not checkpoint blocked other takeovers
 
 **Found by** a model's review, and reproduced by an independent model tester.
 
@@ -34,7 +34,11 @@ one is abandoned, and its delay doubles. So on a slow store the delays grow unti
 
 **Tests.** In `BlockedContainerTest`: `takeoverWhosePutsFailReleasesTheReserve`, `repeatedlyFailingTakeoversDoNotPrecedeANewOneInTheReserve` and `takeoversWithSlowPutsAllPassThroughTheReserve`.
 
-## Still open
+## Left open by those fixes
 
 While the budget is stalled, **a log that exceeds the reserve** waits without a bound. Its headers need heap that only a checkpoint of another container can free;
-a fix would have to drop the headers of served containers and read them back. Test: `BlockedContainerTest.logThatExceedsTheReserveIsTakenOverWhileOthersCannotCheckpoint`, an expected failure.
+a fix would have to drop the headers of served containers and read them back. Test: `BlockedContainerTest.largeLogIsTakenOverWhileOthersCannotCheckpoint`.
+
+## Closed
+
+[Eviction](evictable-log.md) replaced the rules above, and the expected failure is an ordinary test.

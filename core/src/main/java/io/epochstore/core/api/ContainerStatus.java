@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param hint the current epoch and its journal and log positions
  * @param commitPending whether an operation waits for its log commit, or all requests for a renewal of the epoch
- * @param checkpointOverdue whether a late checkpoint holds memory that appends need, so that they may never reach the log
+ * @param checkpointOverdue whether stalled checkpoints have had to give up their memory, and none has succeeded since
  */
 public record ContainerStatus(
         int containerId,

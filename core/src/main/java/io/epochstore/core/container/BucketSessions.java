@@ -2,16 +2,24 @@ package io.epochstore.core.container;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.FenceKey;
+import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.ProgressKey;
+import io.epochstore.core.state.epoch.StallDetector;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.objectstore.scheduler.StoreSchedulers;
 import io.epochstore.objectstore.scheduler.StoreSession;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /** The sessions of one caller, such as an epoch, in each bucket that it has used. Thread-safe. */
-final class BucketSessions {
+final class BucketSessions implements StallDetector {
     private static final double PROMOTION_LOG_FRACTION = 0.625;
     private static final double PROMOTION_FREE_FRACTION = 0.2;
 
@@ -56,6 +64,38 @@ final class BucketSessions {
             checkpointsPromoted = promoted;
         }
         copySessions().forEach(session -> session.setPromoted(RequestClass.CHECKPOINT, promoted));
+    }
+
+    @Override
+    public boolean isStalled(RequestClass selectedClass, int evictionCount) {
+        return hasStalledRequest(
+                (requestClass, key) -> requestClass == selectedClass
+                        || (selectedClass == RequestClass.CHECKPOINT && isForJournal(key)),
+                evictionCount);
+    }
+
+    @Override
+    public boolean isLogStalled() {
+        return hasStalledRequest(
+                (requestClass, key) -> requestClass == RequestClass.APPEND
+                        && ChunkKey.parse(key).orElse(null) instanceof LogKey,
+                /* evictionCount= */ 0);
+    }
+
+    private static boolean isForJournal(String key) {
+        return switch (ChunkKey.parse(key).orElse(null)) {
+            case JournalKey _, ProgressKey _ -> true;
+            case FenceKey fence ->
+                !fence.isProbe()
+                        && fence.equals(FenceKey.ofJournal(fence.containerId(), fence.epoch(), fence.bucket()));
+            case null, default -> false;
+        };
+    }
+
+    /** Like {@link #isStalled}, for the requests whose class and key {@code isSelected} accepts. */
+    boolean hasStalledRequest(BiPredicate<RequestClass, String> isSelected, int evictionCount) {
+        Duration timeout = StallDetector.computeTimeout(evictionCount);
+        return copySessions().stream().anyMatch(session -> session.hasStalledRequest(isSelected, timeout));
     }
 
     long getAttemptCount() {

@@ -19,6 +19,7 @@ import io.epochstore.core.write.checkpoint.Urgency;
 import io.epochstore.core.write.checkpoint.VersionSet;
 import io.epochstore.core.write.command.Command;
 import io.epochstore.core.write.command.SegmentCommand;
+import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +111,11 @@ record EpochMaintenanceHost(
     @Override
     public void checkpointNow() {
         context.getScheduler().await(checkpointer.checkpointNow());
+    }
+
+    @Override
+    public boolean isCompactionStalled(int evictionCount) {
+        return context.stalls().isStalled(RequestClass.COMPACTION, evictionCount);
     }
 
     @Override

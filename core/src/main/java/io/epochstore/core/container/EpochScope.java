@@ -55,8 +55,7 @@ final class EpochScope {
                 containerId,
                 new BackoffRereader(environment, damage::containsObject, damage::addFailure));
         takeoverAccount = node.takeoverBudget().openAccount(loadBytesPerSecond);
-        takeoverObjects =
-                new TakeoverObjectStore(objects, node.buckets(), environment.clock(), takeoverAccount::recordResponse);
+        takeoverObjects = new TakeoverObjectStore(objects, node.buckets(), environment.clock());
         var takeoverStore = new ContainerStore(
                 takeoverObjects, node.buckets(), node.clusterId(), containerId, Rereader.withBackoff(environment));
         tableStore =

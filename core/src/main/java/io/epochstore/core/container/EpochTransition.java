@@ -172,7 +172,6 @@ final class EpochTransition {
         long startNanos = environment.clock().nanoTime();
         return forkStep("takeover", () -> {
             RecoveredState state = claim.get();
-            scope.getTakeoverAccount().endTakeover();
             var cost = new ContainerStatus.TakeoverCost(
                     Duration.ofNanos(environment.clock().nanoTime() - startNanos),
                     takeover.getSealDuration(),

@@ -41,7 +41,7 @@ final class HandoffCheckpoint {
         EpochPlacement placement = context.journal().getState().placement();
         return !placement.logBuckets().contains(placement.journalBucket())
                 && !placement.isJournalRetired(buckets)
-                && (mayBeLogLost()
+                && (context.mayBeLogLost()
                         || (placement.logBuckets().size() == 1 && buckets.isReachable(placement.journalBucket())));
     }
 
@@ -63,7 +63,7 @@ final class HandoffCheckpoint {
         }
         if (!isRequired()) {
             endWaits();
-        } else if (checkpointer.isStalled() && !probeRunning && !mayBeLogLost()) {
+        } else if (checkpointer.isLate() && !probeRunning && !context.mayBeLogLost()) {
             probeRunning = true;
             List<LiveChunk> log = state.getSnapshot().log();
             // An inherited chunk has no copy in memory.
@@ -88,12 +88,5 @@ final class HandoffCheckpoint {
         List<CompletableFuture<Void>> ended = List.copyOf(waits);
         waits.clear();
         ended.forEach(wait -> wait.complete(null));
-    }
-
-    private boolean mayBeLogLost() {
-        BucketDirectory buckets = context.store().buckets();
-        EpochPlacement placement = context.journal().getState().placement();
-        return placement.isLogMajorityInactive(buckets)
-                || EpochPlacement.isMajorityLost(placement.logBuckets(), bucket -> !buckets.isReachable(bucket));
     }
 }

@@ -9,7 +9,6 @@ import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Clock;
-import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
@@ -31,16 +30,14 @@ final class TakeoverObjectStore extends ForwardingObjectStore {
 
     private final BucketDirectory buckets;
     private final Clock clock;
-    private final Runnable onResponse;
     private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
 
     private record Request(String key, boolean isRead, int bucket, long startNanos, AtomicLong waitNanos) {}
 
-    TakeoverObjectStore(ObjectStore delegate, BucketDirectory buckets, Clock clock, Runnable onResponse) {
+    TakeoverObjectStore(ObjectStore delegate, BucketDirectory buckets, Clock clock) {
         super(delegate);
         this.buckets = buckets;
         this.clock = clock;
-        this.onResponse = onResponse;
     }
 
     /** Returns an unreachable chunk bucket for which a request waits. A log bucket may never return, and the others may suffice. */
@@ -83,7 +80,7 @@ final class TakeoverObjectStore extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
-        return reportResponse(delegate.createAsync(key, content, scheduler));
+        return delegate.createAsync(key, content, scheduler);
     }
 
     @Override
@@ -93,21 +90,14 @@ final class TakeoverObjectStore extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
-        return reportResponse(delegate.readAsync(key, range, scheduler));
-    }
-
-    private <T> CompletableFuture<T> reportResponse(CompletableFuture<T> request) {
-        Futures.addCallback(request, _ -> onResponse.run(), _ -> {});
-        return request;
+        return delegate.readAsync(key, range, scheduler);
     }
 
     private <T> T trackRequest(String key, boolean isRead, Supplier<T> send) {
         var request = new Request(key, isRead, buckets.locate(key), clock.nanoTime(), new AtomicLong());
         requests.add(request);
         try {
-            T response = send.get();
-            onResponse.run();
-            return response;
+            return send.get();
         } finally {
             requests.remove(request);
         }

@@ -5,9 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.core.api.TakeoverUsage;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.core.format.log.LogReader;
 import io.epochstore.runtime.Scheduler;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +18,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +34,10 @@ import org.jspecify.annotations.Nullable;
  *       which checkpoints bring about without any memory from this budget.
  * </ul>
  *
- * <p>Usage therefore stays within the capacity plus the needs of one container.
+ * <p>Usage therefore stays within the capacity plus the needs of one container, and the deferred logs.
  *
- * <p>If checkpoints fail, the budget stops granting. One takeover at a time may then use a reserve beyond that bound. It never
- * waits there: if the reserve is too small, it must be abandoned. So must one whose requests stay unanswered while others wait.
+ * <p>A holder whose takeover or checkpoint is stalled closes its account while it {@link Account#isNeededByOthers}, and queues
+ * again behind those that were evicted less often.
  */
 public final class TakeoverBudget {
     /** What a running takeover holds besides log headers: its epoch and journal probes, and the journal. */
@@ -46,13 +45,6 @@ public final class TakeoverBudget {
 
     /** The rounds of about this many takeovers occupy all of a node's store connections. */
     private static final int SATURATING_TAKEOVER_COUNT = 16;
-
-    /** The headers in the reserve may hold this fraction of the capacity. */
-    private static final int RESERVE_DIVISOR = 8;
-
-    /** What the takeover in the reserve may hold besides: its admission and the largest round of short headers. */
-    private static final long RESERVE_READ_BYTES =
-            ADMISSION_BYTES + (long) Probes.MAX_CONCURRENCY * LogReader.HEADER_READ_BYTES;
 
     private final long capacityBytes;
     private final long maxRunningCount;
@@ -63,22 +55,12 @@ public final class TakeoverBudget {
     /** A claim that follows a prefetch comes first, because the old owner has already stopped. */
     private final NavigableSet<Account> queued =
             new TreeSet<>(Comparator.<Account>comparingLong(account -> account.admissionIndex)
+                    .thenComparingInt(account -> account.evictionCount)
                     .thenComparing(account -> account.loadBytesPerSecond, Comparator.reverseOrder())
                     .thenComparingLong(account -> account.creationIndex));
 
-    /** Takeovers that were abandoned less often come first, so that failing ones do not delay each new one. */
-    private final NavigableSet<Account> reserveQueue =
-            new TreeSet<>(Comparator.<Account, Duration>comparing(account -> account.reserveDelay)
-                    .thenComparingLong(account -> account.reserveRequestIndex));
-
-    /** Counts the entries into the reserve, and the store's responses to the takeover in it. */
-    private long reserveProgressCount;
-
-    private @Nullable Account runningInReserve;
-    private long reserveUsedBytes;
-    private long reserveHeaderBytes;
-    private long completedCount;
     private @Nullable Account overdrawn;
+    private int holderCount;
     private long usedBytes;
     private long deferredBytes;
     private long nextIndex;
@@ -100,45 +82,11 @@ public final class TakeoverBudget {
         return new TakeoverUsage(usedBytes, queued.size());
     }
 
-    /** Returns the number of takeovers that have ended outside the reserve, which stays equal while the budget is stalled. */
-    public synchronized long getCompletedCount() {
-        return completedCount;
-    }
-
     /** Completes futures, so the caller must not hold the monitor. */
     private void grantWaiters() {
-        for (var event = pollReserveEvent(); event != null; event = pollReserveEvent()) {
-            event.complete(null);
-        }
         for (Waiter waiter = pollGrantable(); waiter != null; waiter = pollGrantable()) {
             waiter.granted().complete(null);
         }
-    }
-
-    /** Returns the future of a grant from the reserve, or that of its refusal. */
-    private synchronized @Nullable CompletableFuture<Void> pollReserveEvent() {
-        while (runningInReserve == null && !reserveQueue.isEmpty()) {
-            reserveQueue.removeFirst().enterReserveIfWaiting();
-        }
-        Account account = runningInReserve;
-        if (account == null || account.reserveExceeded.isDone()) {
-            return null;
-        }
-        Waiter waiter = account.waiters.peek();
-        if (account.preempted || !fitsReserve(0, waiter == null ? 0 : waiter.bytes())) {
-            return account.reserveExceeded;
-        }
-        if (waiter == null) {
-            return null;
-        }
-        account.waiters.remove();
-        account.addCharge(waiter.bytes());
-        return waiter.granted();
-    }
-
-    private boolean fitsReserve(long headerBytes, long readBytes) {
-        return reserveHeaderBytes + headerBytes <= capacityBytes / RESERVE_DIVISOR
-                && reserveUsedBytes - reserveHeaderBytes + readBytes <= RESERVE_READ_BYTES;
     }
 
     private synchronized @Nullable Waiter pollGrantable() {
@@ -147,10 +95,10 @@ public final class TakeoverBudget {
             return null;
         }
         boolean oldest = running.isEmpty() || running.first() == account;
-        long sharedBytes = usedBytes - reserveUsedBytes - (overdrawn == null ? 0 : overdrawn.chargedBytes);
+        long sharedBytes = usedBytes - (overdrawn == null ? 0 : overdrawn.chargedBytes);
         long limitBytes = oldest ? capacityBytes : capacityBytes / 4 * 3;
         if (account != overdrawn && account.waiters.element().bytes() > limitBytes - sharedBytes) {
-            if (!oldest || (overdrawn != null && usedBytes - reserveUsedBytes > capacityBytes)) {
+            if (!oldest || (overdrawn != null && usedBytes - deferredBytes > capacityBytes)) {
                 return null;
             }
             overdrawn = account;
@@ -176,21 +124,21 @@ public final class TakeoverBudget {
         return queued.isEmpty() || running.size() >= maxRunningCount ? null : queued.first();
     }
 
+    private long sumRunningBytes() {
+        return running.stream().mapToLong(account -> account.chargedBytes).sum();
+    }
+
     /** The charges of one epoch. Its blocking methods throw {@link CancellationException} once it is closed. */
     public final class Account {
         private final long loadBytesPerSecond;
         private final long creationIndex;
         private final Queue<Waiter> waiters = new ArrayDeque<>();
         private final Map<LogKey, Long> headerBytes = new HashMap<>();
-        private final CompletableFuture<Void> reserveExceeded = new CompletableFuture<>();
         private long admissionIndex = Long.MAX_VALUE;
-        private Duration reserveDelay = Duration.ZERO;
-        private long reserveRequestIndex = -1;
-        private long observedProgressCount;
         private long chargedBytes;
-        private boolean preempted;
         private boolean deferred;
-        private boolean usesReserve;
+        private int evictionCount;
+        private boolean evictsOthers;
         private boolean closed;
 
         private Account(long loadBytesPerSecond, long creationIndex) {
@@ -219,7 +167,7 @@ public final class TakeoverBudget {
                     throw new CancellationException("the epoch has stopped");
                 }
                 waiters.add(waiter);
-                if (!usesReserve && !running.contains(this)) {
+                if (!running.contains(this)) {
                     queued.add(this);
                 }
             }
@@ -235,7 +183,7 @@ public final class TakeoverBudget {
         void retainHeader(LogKey key, long bytes) {
             update(() -> {
                 if (headerBytes.putIfAbsent(key.inBucket(ChunkKey.HASHED), bytes) == null) {
-                    addHeaderCharge(bytes);
+                    addCharge(bytes);
                 }
             });
         }
@@ -243,7 +191,7 @@ public final class TakeoverBudget {
         /** Releases the charges of the headers for which {@code isLive} is false. */
         public void releaseHeadersExcept(Predicate<LogKey> isLive) {
             update(() -> {
-                headerBytes.forEach((key, bytes) -> addHeaderCharge(isLive.test(key) ? 0 : -bytes));
+                headerBytes.forEach((key, bytes) -> addCharge(isLive.test(key) ? 0 : -bytes));
                 headerBytes.keySet().removeIf(isLive.negate());
             });
         }
@@ -264,81 +212,39 @@ public final class TakeoverBudget {
             }
         }
 
-        /**
-         * If this takeover still waits when its turn comes, it continues in the reserve until {@link #endTakeover} or {@link #close}.
-         * A repeated call preempts the takeover in the reserve, if that has made no progress since the previous call.
-         *
-         * @param delay the interval between the calls, which grows each time that the container's takeover is abandoned
-         */
-        public void requestReserve(Duration delay) {
-            update(() -> {
-                if (usesReserve || waiters.isEmpty()) {
-                    return;
-                }
-                if (!reserveQueue.contains(this)) {
-                    reserveDelay = delay;
-                    reserveRequestIndex = nextIndex++;
-                    reserveQueue.add(this);
-                } else if (runningInReserve != null
-                        && observedProgressCount == reserveProgressCount
-                        && mayEnterReserve()) {
-                    runningInReserve.preempted = true;
-                }
-                observedProgressCount = reserveProgressCount;
-            });
-        }
-
-        /** Records that the store has answered a request of this takeover. */
-        public void recordResponse() {
+        /** Queues this takeover behind those with a lower {@code count}. Call it before the first step. */
+        public void setEvictionCount(int count) {
             synchronized (TakeoverBudget.this) {
-                reserveProgressCount += runningInReserve == this ? 1 : 0;
+                evictionCount = count;
             }
         }
 
-        /** Returns a future that completes if this takeover exceeds the reserve, or is preempted. The caller must then close the account. */
-        public CompletableFuture<Void> whenReserveExceeded() {
-            return reserveExceeded;
-        }
-
-        /** Reports that no further step follows. The headers stay charged. */
-        public void endTakeover() {
-            update(() -> {
-                completedCount += usesReserve ? 0 : 1;
-                leaveReserve();
-            });
-        }
-
-        /** Returns whether this takeover would fit if the one in the reserve had nothing but its headers. */
-        private boolean mayEnterReserve() {
-            long retainedBytes = sumHeaderBytes();
-            long preemptedBytes =
-                    runningInReserve == null ? 0 : runningInReserve.chargedBytes - runningInReserve.sumHeaderBytes();
-            return !waiters.isEmpty()
-                    && overdrawn != this
-                    && fitsReserve(
-                            retainedBytes,
-                            chargedBytes - retainedBytes + waiters.element().bytes() - preemptedBytes);
-        }
-
-        private long sumHeaderBytes() {
-            return headerBytes.values().stream().mapToLong(Long::longValue).sum();
-        }
-
-        private void enterReserveIfWaiting() {
-            if (mayEnterReserve()) {
-                reserveHeaderBytes += sumHeaderBytes();
-                running.remove(this);
-                queued.remove(this);
-                usesReserve = true;
-                reserveUsedBytes += chargedBytes;
-                runningInReserve = this;
-                reserveProgressCount++;
+        /** From now on, stalled holders give way whenever this takeover waits. */
+        public void requestEvictions() {
+            synchronized (TakeoverBudget.this) {
+                evictsOthers = true;
             }
         }
 
-        private void leaveReserve() {
-            if (runningInReserve == this) {
-                runningInReserve = null;
+        /**
+         * Returns whether another takeover waits for what this account holds: its admission, or else at least the mean of the
+         * holders' memory, so that a served container does not stop for a negligible gain.
+         */
+        public boolean isNeededByOthers() {
+            synchronized (TakeoverBudget.this) {
+                boolean isWorthEvicting = running.contains(this)
+                        || (chargedBytes > 0
+                                && chargedBytes * holderCount >= usedBytes - sumRunningBytes()
+                                && findNextWaiting() != null);
+                return isWorthEvicting
+                        && Stream.concat(running.stream(), queued.stream())
+                                .anyMatch(other -> other != this && other.evictsOthers && !other.waiters.isEmpty());
+            }
+        }
+
+        public boolean isEmpty() {
+            synchronized (TakeoverBudget.this) {
+                return chargedBytes == 0;
             }
         }
 
@@ -354,10 +260,8 @@ public final class TakeoverBudget {
             List<Waiter> cancelled;
             synchronized (TakeoverBudget.this) {
                 closed = true;
-                leaveReserve();
                 running.remove(this);
                 queued.remove(this);
-                headerBytes.values().forEach(bytes -> addHeaderCharge(-bytes));
                 headerBytes.clear();
                 addCharge(-chargedBytes);
                 cancelled = List.copyOf(waiters);
@@ -377,15 +281,10 @@ public final class TakeoverBudget {
             grantWaiters();
         }
 
-        private void addHeaderCharge(long bytes) {
-            reserveHeaderBytes += usesReserve ? bytes : 0;
-            addCharge(bytes);
-        }
-
         private void addCharge(long bytes) {
+            holderCount += Long.signum(chargedBytes + bytes) - Long.signum(chargedBytes);
             chargedBytes += bytes;
             usedBytes += bytes;
-            reserveUsedBytes += usesReserve ? bytes : 0;
             deferredBytes += deferred ? bytes : 0;
             if (chargedBytes == 0 && overdrawn == this) {
                 overdrawn = null;

@@ -11,7 +11,6 @@ import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.core.write.commit.CommitPolicy;
 import io.epochstore.core.write.commit.CommitSettings;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.BucketLayout;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,9 +110,7 @@ class BackpressureTest {
         runScenario(
                 ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(2_000_000)), 1, cluster -> {
                     var healthyAppend = appendBesideStalledCheckpoints(cluster, /* intervalMillis= */ 10);
-                    KnownBug.expectFailure(
-                            "bug-stalled-checkpoints-fill-append-budget",
-                            () -> assertThat(healthyAppend).isCompletedWithValue(0L));
+                    assertThat(healthyAppend).isCompletedWithValue(0L);
                 });
     }
 
@@ -158,8 +155,9 @@ class BackpressureTest {
                 });
     }
 
+    /** The appends exceed the budget twice, and reads get the evicted ones from the log. */
     @Test
-    void containerIsStalledAsSoonAsItsJournalBucketIsUnreachable() {
+    void containerWhoseJournalBucketIsUnreachableEvictsItsLog() {
         runScenario(
                 ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(2_000_000)), 1, cluster -> {
                     SimulatedBuckets buckets = cluster.useBuckets(1, 3);
@@ -171,12 +169,60 @@ class BackpressureTest {
                     cluster.injectFault(
                             request -> BucketLayout.of(1).locate(request.key()) == 0, TestCluster.TRANSIENT_FAILURE);
                     cluster.sleepMillis(60_000);
+                    for (long sequence = 1; sequence <= 40; sequence++) {
+                        cluster.append(container, writer.newAppend(sequence, PAYLOAD.repeat(10)));
+                        cluster.sleepMillis(1000);
+                    }
+                    assertThat(container.getStatus().backlog().liveLogBytes()).isGreaterThan(4_000_000);
 
-                    List<CompletableFuture<Long>> results = startAppends(cluster, container, writer, 50);
-
-                    assertThat(cluster.await(results.getFirst())).isZero();
-                    cluster.assertFailure(ErrorCode.OVERLOADED, results.getLast());
+                    buckets.restoreBucket();
+                    cluster.clearFaults();
+                    cluster.await(container.checkpointNow());
+                    assertThat(cluster.readAll(container, writer)).isEqualTo(PAYLOAD.repeat(400));
                 });
+    }
+
+    @Test
+    void evictedCheckpointIsRepeatedUnderNewKeysAndItsLatePackIsCollected() {
+        runScenario(
+                ContainerConfig.DEFAULT.withMemory(MemorySettings.DEFAULT.withAppendBytes(1_000_000)), 3, cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    CompletableFuture<Void> release = cluster.holdCreates("a", "/pack/O0");
+                    for (long sequence = 1; sequence <= 9; sequence++) {
+                        cluster.append(container, writer.newAppend(sequence, PAYLOAD.repeat(10)));
+                    }
+                    cluster.await(container.checkpointNow());
+                    release.complete(null);
+                    cluster.sleepMillis(1000);
+                    cluster.await(container.collectNow());
+                    cluster.await(container.auditNow(0));
+
+                    assertThat(cluster.findKeys("/pack/O0")).isEmpty();
+                    assertThat(cluster.readAll(container, writer)).isEqualTo(PAYLOAD.repeat(90));
+                });
+    }
+
+    @Test
+    void failingCompactionUploadsLeaveMemoryForOtherContainers() {
+        var memory = new MemorySettings(
+                1 << 30, 1 << 28, 1 << 24, 1 << 24, /* compactionBytes= */ 100_000, 1 << 20, 1 << 20, 1 << 24);
+        runScenario(ContainerConfig.DEFAULT.withMemory(memory), 3, cluster -> {
+            List<CompletableFuture<Void>> compactions = new ArrayList<>();
+            for (int containerId = 0; containerId < 2; containerId++) {
+                Container container = cluster.createContainer("a", containerId);
+                cluster.await(container.open(TakeoverHint.NONE));
+                cluster.append(
+                        container, cluster.createSegment(container, "truck").newAppend(1, PAYLOAD.repeat(9)));
+                cluster.await(container.checkpointNow());
+                cluster.injectFault(
+                        request -> request.key().startsWith("c0/E1/segment/"), TestCluster.TRANSIENT_FAILURE);
+                compactions.add(container.compactNow());
+                cluster.sleepMillis(10_000);
+            }
+            assertThat(compactions.getLast()).isCompleted();
+            cluster.clearFaults();
+        });
     }
 
     /** Sends more than the budget to three containers whose packs are held, and then one append to a fourth. */

@@ -109,7 +109,7 @@ class BlockedContainerTest {
             SimulatedBuckets buckets = cluster.useBuckets(1, 3);
             ObjectStore objects = cluster.store.connect("a", cluster.environment, cluster.allocator);
             BucketDirectory directory = buckets.openDirectory(objects, cluster.environment);
-            var takeoverObjects = new TakeoverObjectStore(objects, directory, cluster.environment.clock(), () -> {});
+            var takeoverObjects = new TakeoverObjectStore(objects, directory, cluster.environment.clock());
             String key = new LogKey(CONTAINER_ID, 1, 0, FAILED_BUCKET).format();
             var release = new CompletableFuture<Void>();
             cluster.sleepMillis(1000);
@@ -126,16 +126,18 @@ class BlockedContainerTest {
         });
     }
 
-    /** The third large log exceeds the reserve, so its takeover is abandoned until memory is free. */
+    /** The budget holds at most two of the three large logs, so they take turns until their checkpoints succeed. */
     @Test
     void inheritedLogsThatCannotCheckpointStopNoOtherTakeover() {
         runScenario(CONFIG, 1, cluster -> {
             cluster.containerCount = CONTAINER_COUNT;
             CompletableFuture<Void> release = cluster.holdCreates("b", "/pack/");
+            List<Container> large = new ArrayList<>();
             List<CompletableFuture<ContainerStatus>> largeTakeovers = new ArrayList<>();
             for (int containerId = 0; containerId < CONTAINER_ID; containerId++) {
                 writeLog(cluster, containerId, /* appendCount= */ 5000);
-                largeTakeovers.add(cluster.createContainer("b", containerId).open(TakeoverHint.NONE));
+                large.add(cluster.createContainer("b", containerId));
+                largeTakeovers.add(large.getLast().open(TakeoverHint.NONE));
             }
             cluster.sleepMillis(5000);
             Container small = cluster.createContainer("a", CONTAINER_ID + 1);
@@ -154,26 +156,26 @@ class BlockedContainerTest {
 
             assertThat(opened).allSatisfy(takeover -> assertThat(takeover).isCompleted());
             assertThat(cluster.readAll(others.get(1), smallWriter)).isEqualTo("x".repeat(40));
-            assertThat(largeTakeovers.getLast()).isNotDone();
+            assertThat(large).anyMatch(container -> container.getStatus().state() == ContainerStatus.State.OPENING);
             release.complete(null);
             largeTakeovers.forEach(cluster::await);
         });
     }
 
     @Test
-    void logThatExceedsTheReserveIsTakenOverWhileOthersCannotCheckpoint() {
+    void largeLogIsTakenOverWhileOthersCannotCheckpoint() {
         runScenario(CONFIG, 1, cluster -> {
             writeLog(cluster, CONTAINER_ID, /* appendCount= */ 5000);
             exhaustTakeoverBudget(cluster, /* failingKeyPattern= */ "c[01]/.*/pack/.*");
 
             var takeover = cluster.createContainer("b", CONTAINER_ID).open(TakeoverHint.NONE);
 
-            expectTakeoverToWaitForFaults(cluster, takeover);
+            assertTakeoverEndsDuringFaults(cluster, takeover);
         });
     }
 
     @Test
-    void takeoverWhosePutsFailReleasesTheReserve() {
+    void takeoverWhosePutsFailReleasesItsMemory() {
         runScenario(CONFIG, 1, cluster -> {
             exhaustTakeoverBudget(cluster, /* failingKeyPattern= */ "c[01]/.*/pack/.*|c2/.*");
             var failingTakeover = cluster.createContainer("b", 2).open(TakeoverHint.NONE);
@@ -189,7 +191,7 @@ class BlockedContainerTest {
     }
 
     @Test
-    void repeatedlyFailingTakeoversDoNotPrecedeANewOneInTheReserve() {
+    void repeatedlyFailingTakeoversDoNotPrecedeANewOne() {
         runScenario(CONFIG, 1, cluster -> {
             cluster.containerCount = CONTAINER_COUNT;
             exhaustTakeoverBudget(cluster, /* failingKeyPattern= */ "c[01]/.*/pack/.*|c1[0-9]/.*");
@@ -206,7 +208,7 @@ class BlockedContainerTest {
     }
 
     @Test
-    void takeoversWithSlowPutsAllPassThroughTheReserve() {
+    void takeoversWithSlowPutsAllComplete() {
         runScenario(CONFIG, 2, cluster -> {
             cluster.containerCount = CONTAINER_COUNT;
             exhaustTakeoverBudget(cluster, /* failingKeyPattern= */ "c[01]/.*/pack/.*");
@@ -221,9 +223,9 @@ class BlockedContainerTest {
 
             List<CompletableFuture<ContainerStatus>> takeovers = startTenTakeovers(cluster);
 
-            cluster.sleepMillis(20_000);
-            assertThat(takeovers).anySatisfy(takeover -> assertThat(takeover).isNotDone());
-            cluster.sleepMillis(380_000);
+            cluster.sleepMillis(5000);
+            assertThat(takeovers).noneMatch(CompletableFuture::isDone);
+            cluster.sleepMillis(55_000);
             assertThat(takeovers).allSatisfy(takeover -> assertThat(takeover).isCompleted());
             cluster.clearFaults();
         });
@@ -239,9 +241,7 @@ class BlockedContainerTest {
     void stalledCheckpointsOfSeveralInheritedLogsLeaveRecoveryMemory() {
         boolean checkpointed = canCheckpointBesideStalledInheritedLogs(/* stalledCount= */ 2);
 
-        KnownBug.expectFailure(
-                "bug-stalled-checkpoints-hold-recovery-memory",
-                () -> assertThat(checkpointed).isTrue());
+        assertThat(checkpointed).isTrue();
     }
 
     /** Each log needs four checkpoints, of which the recovery budget holds two, as with 240 MB by default. */
@@ -299,18 +299,17 @@ class BlockedContainerTest {
         }
     }
 
-    private static void expectTakeoverToWaitForFaults(
+    private static void assertTakeoverEndsDuringFaults(
             TestCluster cluster, CompletableFuture<ContainerStatus> takeover) {
         cluster.sleepMillis(120_000);
-        KnownBug.expectFailure(
-                "bug-takeover-waits-for-memory", () -> assertThat(takeover).isDone());
+        assertThat(takeover).isDone();
         cluster.clearFaults();
         cluster.await(takeover);
     }
 
-    /** The budget admits a takeover but cannot grant its log reads, so each entry into the reserve admits another. */
+    /** The budget admits a takeover but cannot grant its log reads until the large log is evicted. */
     @Test
-    void admissionsDoNotPostponeTheReserve() {
+    void admissionsDoNotPostponeAnEviction() {
         ContainerConfig config = ContainerConfig.DEFAULT.withMemory(new MemorySettings(
                 1 << 30, 1 << 28, 1 << 24, 1 << 24, 1 << 24, 1 << 20, 1 << 20, 1 << 24, /* takeoverBytes= */ 270_000));
         runScenario(config, 1, cluster -> {
@@ -323,15 +322,15 @@ class BlockedContainerTest {
                     cluster.createContainer("b", 0).open(TakeoverHint.NONE);
             List<CompletableFuture<ContainerStatus>> takeovers = new ArrayList<>();
             for (int containerId = 1; containerId < CONTAINER_COUNT; containerId++) {
-                // The reserve timers must expire in the order of admission.
+                // The eviction timers must expire in the order of admission.
                 cluster.sleepMillis(1);
                 takeovers.add(cluster.createContainer("b", containerId).open(TakeoverHint.NONE));
             }
             cluster.await(largeTakeover);
             cluster.sleepMillis(1900);
-            assertThat(takeovers).as("takeovers before the reserve delay").noneMatch(CompletableFuture::isDone);
+            assertThat(takeovers).as("takeovers before the stall timeout").noneMatch(CompletableFuture::isDone);
 
-            // A takeover needs about 0.5 s. One for each reserve delay of 2 s would take over 60 s.
+            // A takeover needs about 0.5 s. One for each stall timeout of 3 s would take over 90 s.
             cluster.sleepMillis(25_000);
 
             assertThat(takeovers).allSatisfy(takeover -> assertThat(takeover).isCompleted());

@@ -24,7 +24,7 @@ class TakeoverMemoryTest {
             1 << 30, 1 << 28, 1 << 24, 1 << 24, 1 << 24, 1 << 20, 1 << 20, 1 << 24, /* takeoverBytes= */ 200_000));
 
     @Test
-    void takeoversWaitUntilEarlierInheritedLogsAreCheckpointed() {
+    void inheritedLogsThatCannotCheckpointTakeTurnsWithinTheBudget() {
         runScenario(
                 CONFIG,
                 /* seedCount= */ 2,
@@ -40,11 +40,14 @@ class TakeoverMemoryTest {
                     List<CompletableFuture<ContainerStatus>> opened = successors.stream()
                             .map(container -> container.open(TakeoverHint.NONE))
                             .toList();
-                    cluster.sleepMillis(30_000);
-                    assertThat(opened)
-                            .filteredOn(CompletableFuture::isDone)
-                            .as("one within the budget, and one overdraft")
-                            .hasSize(2);
+                    for (int sampleIndex = 0; sampleIndex < 600; sampleIndex++) {
+                        cluster.sleepMillis(50);
+                        assertThat(successors)
+                                .filteredOn(container -> container.getStatus().state() == ContainerStatus.State.SERVING)
+                                .as("one within the budget, and one overdraft")
+                                .hasSizeLessThanOrEqualTo(2);
+                    }
+                    assertThat(opened).allMatch(CompletableFuture::isDone);
 
                     release.complete(null);
 

@@ -34,6 +34,12 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
         FINISHED
     }
 
+    /** With their backoff, these attempts take about 1 s. Independent errors of 30% cause them in 1 of 15,000 requests. */
+    private static final int STALLED_FAILURE_COUNT = 8;
+
+    /** Extends the timeout of a large transfer by its duration at 250 kB/s, so that a saturated link stalls nothing. */
+    private static final long STALL_NANOS_PER_BYTE = 4000;
+
     final StoreSession session;
     final RequestTag tag;
 
@@ -44,6 +50,13 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
     long sequence;
     long submitNanos;
     long deadlineNanos;
+
+    /** The time for which attempts have been in flight, up to {@link #sendNanos}. */
+    long elapsedNanos;
+
+    /** When {@link #inFlightCount} last rose from 0. */
+    long sendNanos;
+
     int inFlightCount;
     int failureCount;
     int transientFailureCount;
@@ -82,6 +95,17 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
         return this instanceof Create && isForAppend();
     }
 
+    /** See {@link StoreSession#hasStalledRequest}. */
+    final boolean isStalled(long timeoutNanos, long nowNanos) {
+        long totalNanos = elapsedNanos + (inFlightCount > 0 ? nowNanos - sendNanos : 0);
+        return failureCount >= STALLED_FAILURE_COUNT || (totalNanos - timeoutNanos) / STALL_NANOS_PER_BYTE > sizeBytes;
+    }
+
+    /** Returns the key of a create or a read, and otherwise the empty string. */
+    String getKey() {
+        return "";
+    }
+
     long getMaxAttempts() {
         return session.retries.maxAttempts();
     }
@@ -112,6 +136,11 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
             super(session, RequestTag.getCurrent(), content.readableBytes());
             this.key = key;
             this.content = content.retain();
+        }
+
+        @Override
+        String getKey() {
+            return key;
         }
 
         @Override
@@ -161,6 +190,11 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
             this.key = key;
             this.range = range;
             this.maxAttempts = maxAttempts;
+        }
+
+        @Override
+        String getKey() {
+            return key;
         }
 
         @Override

@@ -15,6 +15,7 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.TaskScope;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +122,16 @@ public final class StoreSession extends ForwardingObjectStore {
     /** Moves the waiting and later requests of {@code requestClass} to {@link RequestClass#PROMOTED}, or back. */
     public void setPromoted(RequestClass requestClass, boolean promoted) {
         scheduler.setPromoted(this, requestClass, promoted);
+    }
+
+    /**
+     * Returns whether a pending request has failed repeatedly, or its attempts have taken {@code timeout} longer than a slow
+     * transfer. Waits for a connection or a rate limit do not count, so an overloaded store stalls nothing.
+     *
+     * @param isSelected gets the class and the key of a request
+     */
+    public boolean hasStalledRequest(BiPredicate<RequestClass, String> isSelected, Duration timeout) {
+        return scheduler.hasStalledRequest(this, isSelected, timeout);
     }
 
     public long getAttemptCount() {

@@ -43,6 +43,7 @@ final class BatchRewriter {
     private final Map<SegmentOffset, CompactionJob> startedJobs = new LinkedHashMap<>();
 
     private List<Output> outputs = List.of();
+    private int evictionCount;
 
     private record Output(CompactionJob job, ExtentRow row) {}
 
@@ -70,8 +71,10 @@ final class BatchRewriter {
     /**
      * Blocks until the outputs of {@code batch} exist, and closes {@code charge}. Memory limits the rate of compaction, so
      * the inputs are released as they are compressed or sent, and the few jobs whose upload then fails read theirs again.
+     *
+     * @param retryPermit has one unit, so that the evicted batches of a round hold the memory of only one
      */
-    void uploadOutputs(CompactionBatch batch, BatchCharge charge) {
+    void uploadOutputs(CompactionBatch batch, BatchCharge charge, MemoryBudget retryPermit) {
         List<Output> uploaded = new ArrayList<>();
         try (charge;
                 var encoder = new BatchEncoder(context, batch, budget)) {
@@ -87,11 +90,13 @@ final class BatchRewriter {
                         onCorruption);
             }
             charge.recordSentBytes(encoder.getCompressedInputBytes());
-            uploads.awaitChunks().forEach(chunk -> uploaded.add(finishJob(chunk)));
+            uploads.awaitChunks(this::pollEviction).forEach(chunk -> uploaded.add(finishJob(chunk)));
         }
-        if (!startedJobs.isEmpty()) {
-            repeatUploads(new CompactionBatch(List.copyOf(startedJobs.values())))
-                    .forEach(chunk -> uploaded.add(finishJob(chunk)));
+        if (evictionCount == 0 && !startedJobs.isEmpty()) {
+            repeatUploads(uploaded);
+        }
+        if (evictionCount > 0) {
+            repeatEvictedUploads(uploaded, retryPermit);
         }
         prefetchPacks(uploaded);
         outputs = uploaded;
@@ -115,7 +120,9 @@ final class BatchRewriter {
     }
 
     /** Keeps the inputs until the end. Each key gets the same content as before, in case its first upload took effect. */
-    private List<UploadedChunk> repeatUploads(CompactionBatch batch) {
+    private void repeatUploads(List<Output> uploaded) {
+        var batch = new CompactionBatch(List.copyOf(startedJobs.values()));
+        startedJobs.clear();
         try (var _ = new BatchCharge(batch, budget, context.getScheduler());
                 var encoder = new BatchEncoder(context, batch, budget);
                 var inputs = new BatchInputs(context, reachability)) {
@@ -124,12 +131,30 @@ final class BatchRewriter {
                     batch,
                     (job, raw) -> uploads.startUpload(startJob(job), List.of(encoder.encodeOutput(job, raw))),
                     onCorruption);
-            return uploads.awaitChunks();
+            uploads.awaitChunks(this::pollEviction).forEach(chunk -> uploaded.add(finishJob(chunk)));
+        }
+    }
+
+    private void repeatEvictedUploads(List<Output> uploaded, MemoryBudget retryPermit) {
+        retryPermit.acquireBlocking(1, context.getScheduler());
+        try {
+            while (!startedJobs.isEmpty()) {
+                repeatUploads(uploaded);
+            }
+        } finally {
+            retryPermit.release(1);
         }
     }
 
     private ChunkUploads createUploads() {
         return new ChunkUploads(context.store(), context.getScheduler(), allocator, this::replaceKeys);
+    }
+
+    /** Returns whether the batch gives its memory to one that waits, and counts that. */
+    private boolean pollEviction() {
+        boolean isEvicted = budget.hasWaiters() && context.host().isCompactionStalled(evictionCount);
+        evictionCount += isEvicted ? 1 : 0;
+        return isEvicted;
     }
 
     private SegmentChunkKey startJob(CompactionJob job) {

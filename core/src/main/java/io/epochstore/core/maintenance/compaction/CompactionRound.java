@@ -43,6 +43,7 @@ final class CompactionRound {
     private final List<CompletableFuture<Void>> batchTasks = new ArrayList<>();
     private final Set<Long> skippedSegmentIds = ConcurrentHashMap.newKeySet();
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+    private final MemoryBudget retryPermit = MemoryBudget.createStandalone(1);
     private final Urgency urgency;
     private boolean hasStartedBatches;
     private boolean hasLogExtents;
@@ -186,7 +187,7 @@ final class CompactionRound {
         var charge = new BatchCharge(batch, budget, scheduler);
         batchTasks.add(scheduler.forkAction("compaction-batch", () -> {
             try {
-                rewriter.uploadOutputs(batch, charge);
+                rewriter.uploadOutputs(batch, charge, retryPermit);
             } catch (ObjectStoreException | CorruptObjectException uploadFailure) {
                 failure.set(uploadFailure);
                 batch.jobs().forEach(job -> skippedSegmentIds.add(job.getSegmentId()));

@@ -55,6 +55,9 @@ public interface MaintenanceHost {
     /** Blocks until everything committed before the call is in the tables. */
     void checkpointNow();
 
+    /** Returns whether a store request of compaction is stalled. See {@link io.epochstore.core.state.epoch.StallDetector}. */
+    boolean isCompactionStalled(int evictionCount);
+
     /** Stops the epoch, which {@code cause} proves superseded or may have left inconsistent. */
     void stopEpoch(Throwable cause);
 }

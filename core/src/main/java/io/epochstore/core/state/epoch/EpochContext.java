@@ -3,7 +3,9 @@ package io.epochstore.core.state.epoch;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.format.chunk.SegmentChunkEncoder;
+import io.epochstore.core.format.journal.EpochPlacement;
 import io.epochstore.core.format.journal.JournalWriter;
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -13,6 +15,7 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
+import io.epochstore.runtime.TaskScope;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +41,7 @@ public record EpochContext(
         ContainerStore store,
         DamageRegistry damage,
         AbsenceVerifier absences,
+        StallDetector stalls,
         JournalWriter journal,
         SerialExecutor executor,
         ByteBufAllocator allocator,
@@ -59,6 +63,30 @@ public record EpochContext(
 
     public Scheduler getScheduler() {
         return environment.scheduler();
+    }
+
+    /** Returns this context for work that also stops when {@code tasks} is cancelled. */
+    public EpochContext withTasks(TaskScope tasks) {
+        return new EpochContext(
+                environment.withScheduler(tasks),
+                uncancellableScheduler,
+                store,
+                damage,
+                absences,
+                stalls,
+                journal,
+                executor,
+                allocator,
+                chunkEncoder,
+                failureHandler);
+    }
+
+    /** Returns whether a majority of the log's buckets may be lost, so that memory may hold the last copy of the live log. */
+    public boolean mayBeLogLost() {
+        BucketDirectory buckets = store.buckets();
+        EpochPlacement placement = journal.getState().placement();
+        return placement.isLogMajorityInactive(buckets)
+                || EpochPlacement.isMajorityLost(placement.logBuckets(), bucket -> !buckets.isReachable(bucket));
     }
 
     /** Starts a task whose failure stops the epoch. */

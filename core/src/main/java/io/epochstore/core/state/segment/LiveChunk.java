@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A committed log chunk that no published checkpoint covers. An inherited or uploaded chunk has no bytes in memory. Thread-safe. */
+/** A committed log chunk that no published checkpoint covers. An inherited, evicted or uploaded chunk has no bytes in memory. Thread-safe. */
 public final class LiveChunk {
     private final LogHeader header;
     private final long committedByMillis;

@@ -19,8 +19,8 @@ import java.util.function.BooleanSupplier;
  * fitted, their size is therefore ignored: one may exceed these limits, unless they are already reached.
  */
 public final class MemoryAccount {
-    /** A container is stalled if it has released nothing for this long after a charge, or if its checkpoints are stalled. */
-    public static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
+    /** A container is stalled if it has released nothing for this long after a charge, or while its log is evicted and its headers accumulate. */
+    private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
 
     private static final long EXCESS_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -32,7 +32,7 @@ public final class MemoryAccount {
     private final MemoryBudget budget;
     private final Clock clock;
     private final BooleanSupplier sharesNode;
-    private final BooleanSupplier isCheckpointStalled;
+    private final BooleanSupplier isLogEvicted;
     private final AtomicLong chargedBytes = new AtomicLong();
 
     private volatile boolean awaitingRelease;
@@ -45,9 +45,8 @@ public final class MemoryAccount {
     @GuardedBy("this")
     private OptionalLong lastShortageNanos = OptionalLong.empty();
 
-    public MemoryAccount(
-            MemoryBudget budget, BooleanSupplier sharesNode, BooleanSupplier isCheckpointStalled, Clock clock) {
-        this.isCheckpointStalled = isCheckpointStalled;
+    public MemoryAccount(MemoryBudget budget, BooleanSupplier sharesNode, BooleanSupplier isLogEvicted, Clock clock) {
+        this.isLogEvicted = isLogEvicted;
         this.clock = clock;
         this.sharesNode = sharesNode;
         this.budget = budget;
@@ -55,7 +54,7 @@ public final class MemoryAccount {
 
     public boolean tryCharge(long bytes) {
         long previousBytes = chargedBytes.getAndAdd(bytes);
-        boolean isStalled = updateStall() || isCheckpointStalled.getAsBoolean();
+        boolean isStalled = updateStall() || isLogEvicted.getAsBoolean();
         long shareBytes =
                 isStalled ? budget.getFreeBytes() / FREE_PER_STALLED_BYTE : budget.getEffectiveCapacityBytes() / 4 * 3;
         long freeShareBytes =

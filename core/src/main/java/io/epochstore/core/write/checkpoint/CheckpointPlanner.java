@@ -10,6 +10,7 @@ import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.state.epoch.EpochContext;
+import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,7 +51,7 @@ record CheckpointPlanner(
         int targetBytes = Math.clamp(logMillis * PACK_BYTES_PER_LOG_MILLI, MIN_TARGET_PACK_BYTES, MAX_CHUNK_BYTES);
         List<PlannedChunk> plan = new ArrayList<>();
         List<SegmentRun> packed = SegmentRun.groupBySegment(log, contents::getIntactSections);
-        Function<SegmentRun, RetentionPolicy> getPolicy = loadPolicies(packed, log);
+        Function<SegmentRun, RetentionPolicy> getPolicy = awaitPolicies(List.copyOf(packed), log);
         List<SegmentRun> direct = directChunks.selectDirectRuns(packed, directSegmentIds);
         packed.removeAll(new HashSet<>(direct));
         List<PlannedChunk> directPlan = new ArrayList<>();
@@ -96,6 +97,12 @@ record CheckpointPlanner(
                     .add(run);
         }
         return groups.values();
+    }
+
+    /** Other readers may share the table reads, so they run in a task that outlives a cancelled attempt. */
+    private Function<SegmentRun, RetentionPolicy> awaitPolicies(List<SegmentRun> runs, List<LogHeader> log) {
+        Scheduler scheduler = context.getScheduler();
+        return scheduler.await(scheduler.fork("checkpoint-policies", () -> loadPolicies(runs, log)));
     }
 
     /** Misses the changes in earlier checkpoints that are still unpublished, which costs only space. */

@@ -13,6 +13,7 @@ import io.epochstore.core.write.checkpoint.UploadedCheckpoint.DataChunk;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Writes the payloads of consecutive log chunks as packs and direct segment chunks. Thread-safe. */
 final class CheckpointUploader {
@@ -22,28 +23,19 @@ final class CheckpointUploader {
     /** A checkpoint below this fraction of the heap budget reserves nothing, so it never waits for another container. */
     private static final int UNRESERVED_DIVISOR = 32;
 
-    private final EpochContext context;
     private final VersionSet versions;
     private final MemoryBudget recoveryBudget;
     private final MemoryBudget heapBudget;
-    private final CheckpointPlanner planner;
-
-    /** Limits this epoch's inherited chunks, so that its failing uploads leave memory for those of other containers. */
-    private final MemoryBudget inheritedShare;
+    private final DirectChunkPolicy directChunks;
+    private final Set<Long> directSegmentIds = new HashSet<>();
 
     /** Creates an uploader that charges its own buffers to {@code recoveryBudget}, which appends cannot exhaust. */
     CheckpointUploader(
-            EpochContext context,
-            VersionSet versions,
-            MemoryBudget recoveryBudget,
-            MemoryBudget heapBudget,
-            DirectChunkPolicy directChunks) {
+            VersionSet versions, MemoryBudget recoveryBudget, MemoryBudget heapBudget, DirectChunkPolicy directChunks) {
         this.heapBudget = heapBudget;
-        this.context = context;
         this.versions = versions;
         this.recoveryBudget = recoveryBudget;
-        this.inheritedShare = MemoryBudget.createStandalone(Math.ceilDiv(recoveryBudget.getCapacityBytes(), 2));
-        this.planner = new CheckpointPlanner(context, versions, directChunks, new HashSet<>());
+        this.directChunks = directChunks;
     }
 
     /** Returns how many segments one checkpoint may cover, unless it is a single log chunk. */
@@ -51,43 +43,54 @@ final class CheckpointUploader {
         return heapBudget.getCapacityBytes() / SEGMENT_HEAP_BYTES;
     }
 
-    /** Records intents, uploads the chunks and returns their rows. {@code log} has {@code segmentCount} segments. Blocks. */
-    UploadedCheckpoint uploadCheckpoint(List<LiveChunk> log, int segmentCount) {
-        try (var contents = new LogContents(context, recoveryBudget, inheritedShare)) {
-            contents.loadChunks(log);
-            if (segmentCount <= getMaxSegmentCount() / UNRESERVED_DIVISOR) {
-                return uploadContents(log, contents);
+    /** Returns whether a checkpoint of the node waits for memory. */
+    boolean isMemoryAwaited() {
+        return recoveryBudget.hasWaiters() || heapBudget.hasWaiters();
+    }
+
+    /** Records intents, uploads the chunks and returns their rows. Blocks until then, or until {@code attempt} is cancelled. */
+    UploadedCheckpoint uploadCheckpoint(CheckpointAttempt attempt) {
+        try (var contents = new LogContents(attempt, recoveryBudget)) {
+            contents.loadChunks(attempt.getLog());
+            if (attempt.getSegmentCount() <= getMaxSegmentCount() / UNRESERVED_DIVISOR) {
+                return uploadContents(attempt, contents);
             }
-            long heapBytes = (long) segmentCount * SEGMENT_HEAP_BYTES;
-            heapBudget.acquireBlocking(heapBytes, context.getScheduler());
+            long heapBytes = (long) attempt.getSegmentCount() * SEGMENT_HEAP_BYTES;
+            heapBudget.acquireBlocking(heapBytes, attempt.getTasks());
             try {
-                return uploadContents(log, contents);
+                return uploadContents(attempt, contents);
             } finally {
                 heapBudget.release(heapBytes);
             }
         }
     }
 
-    private UploadedCheckpoint uploadContents(List<LiveChunk> log, LogContents contents) {
+    private UploadedCheckpoint uploadContents(CheckpointAttempt attempt, LogContents contents) {
+        EpochContext context = attempt.getContext();
+        List<LiveChunk> log = attempt.getLog();
+        var planner = new CheckpointPlanner(context, versions, directChunks, directSegmentIds);
         List<PlannedChunk> plan = planner.planChunks(Lists.transform(log, LiveChunk::getHeader), contents);
-        versions.commitIntents(Lists.transform(plan, PlannedChunk::key));
-        var uploads = new ChunkUploads(
-                context.store(), context.getScheduler(), context.allocator(), versions::acquireReplacementIntents);
-        for (PlannedChunk chunk : plan) {
-            uploads.startUpload(chunk.key(), contents.encodeRuns(chunk.runs()));
+        attempt.commitIntents(Lists.transform(plan, PlannedChunk::key));
+        List<UploadedChunk> uploaded;
+        try (var uploads = new ChunkUploads(
+                context.store(), context.getScheduler(), context.allocator(), attempt::acquireReplacementIntents)) {
+            for (PlannedChunk chunk : plan) {
+                uploads.startUpload(chunk.key(), contents.encodeRuns(chunk.runs()));
+            }
+            uploaded = uploads.awaitChunks();
         }
-        List<UploadedChunk> uploaded = uploads.awaitChunks();
         var checkpoint = new UploadedCheckpoint(log, new ArrayList<>(), new ArrayList<>());
         for (int index = 0; index < plan.size(); index++) {
             checkpoint
                     .chunks()
-                    .add(describeChunk(uploaded.get(index), plan.get(index).runs()));
+                    .add(describeChunk(
+                            context, uploaded.get(index), plan.get(index).runs()));
         }
         log.forEach(chunk -> checkpoint.damagedExtents().addAll(contents.getDamagedExtents(chunk.getHeader())));
         return checkpoint;
     }
 
-    private DataChunk describeChunk(UploadedChunk chunk, List<SegmentRun> runs) {
+    private static DataChunk describeChunk(EpochContext context, UploadedChunk chunk, List<SegmentRun> runs) {
         List<ExtentRow> extents = new ArrayList<>(runs.size());
         for (int index = 0; index < runs.size(); index++) {
             extents.add(ExtentRow.of(chunk.extents().get(index), runs.get(index).createTimeIndex()));

@@ -19,7 +19,9 @@ import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Parallel;
+import io.epochstore.runtime.TaskScope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds the bytes of one checkpoint's log chunks. Confined to the checkpoint's task, except while it loads them. */
 final class LogContents implements AutoCloseable {
-    /** Bounds the tasks, each of which reads and verifies one inherited chunk at a time. */
+    /** Bounds the tasks, each of which reads and verifies one uncached chunk at a time. */
     private static final int MAX_CONCURRENT_READS = 32;
 
     /** Sections below this mean size cost more as components of a buffer and of a system call than their copy does. */
@@ -43,26 +45,25 @@ final class LogContents implements AutoCloseable {
 
     private final EpochContext context;
     private final MemoryBudget recoveryBudget;
-    private final MemoryBudget inheritedShare;
+    private final TaskScope tasks;
     private final Map<LogKey, LogChunk> chunks = new ConcurrentHashMap<>();
     private final Map<LogKey, SalvagedSections> salvagedSections = new ConcurrentHashMap<>();
     private final List<ByteBuf> copyBuffers = new ArrayList<>();
     private final CompressionBuffers compressionBuffers;
     private final Map<SegmentOffset, DirectRun> directRunsByStart = new HashMap<>();
     private long chargedBytes;
-    private long inheritedBytes;
 
     /** How a run is stored as a segment chunk. */
     private record DirectRun(boolean isCompressible, RetentionPolicy retention) {}
 
-    LogContents(EpochContext context, MemoryBudget recoveryBudget, MemoryBudget inheritedShare) {
-        this.context = context;
+    LogContents(CheckpointAttempt attempt, MemoryBudget recoveryBudget) {
+        this.context = attempt.getContext();
         this.recoveryBudget = recoveryBudget;
-        this.inheritedShare = inheritedShare;
+        this.tasks = attempt.getTasks();
         compressionBuffers = context.chunkEncoder().openCheckpointBuffers(context.getScheduler());
     }
 
-    /** Returns what the checkpoint of the inherited {@code chunk} takes from the recovery budget. */
+    /** Returns what the checkpoint of the uncached {@code chunk} takes from the recovery budget. */
     static long computeRecoveryCharge(LiveChunk chunk) {
         return chunk.getHeader().sizeBytes()
                 + (long) SECTION_CHARGE_BYTES * chunk.getHeader().segments().size();
@@ -70,15 +71,13 @@ final class LogContents implements AutoCloseable {
 
     /** Retains the chunks of {@code log} that are in memory, and reads the others within the recovery budget. Blocks. */
     void loadChunks(List<LiveChunk> log) {
-        List<LiveChunk> inherited = new ArrayList<>();
-        log.forEach(chunk -> chunk.retainContent().ifPresentOrElse(this::addChunk, () -> inherited.add(chunk)));
-        if (inherited.isEmpty()) {
+        List<LiveChunk> uncached = new ArrayList<>();
+        log.forEach(chunk -> chunk.retainContent().ifPresentOrElse(this::addChunk, () -> uncached.add(chunk)));
+        if (uncached.isEmpty()) {
             return;
         }
         long chargeBytes =
-                inherited.stream().mapToLong(LogContents::computeRecoveryCharge).sum();
-        inheritedShare.acquireBlocking(chargeBytes, context.getScheduler());
-        inheritedBytes = chargeBytes;
+                uncached.stream().mapToLong(LogContents::computeRecoveryCharge).sum();
         recoveryBudget.acquireBlocking(chargeBytes, context.getScheduler());
         chargedBytes = chargeBytes;
 
@@ -86,20 +85,19 @@ final class LogContents implements AutoCloseable {
                 context.uncancellableScheduler(),
                 "checkpoint-read",
                 MAX_CONCURRENT_READS,
-                inherited,
-                this::loadInheritedChunk);
+                uncached,
+                chunk -> addChunk(RequestClass.CHECKPOINT.call(() -> tasks.callBound(() -> readChunk(chunk)))));
     }
 
-    private void loadInheritedChunk(LiveChunk chunk) {
+    private LogChunk readChunk(LiveChunk chunk) {
         LogHeader header = chunk.getHeader();
         var reader = new LogQuorum(context.store(), context.getScheduler());
         try {
-            addChunk(context.rereadOnFailure(() -> reader.readChunk(
+            return context.rereadOnFailure(() -> reader.readChunk(
                             header, context.listLogCopies(header.key()), _ -> context.throwIfSuperseded())
-                    .orElseThrow(() -> chunk.newMissingException(context.listLogCopies(header.key())))));
+                    .orElseThrow(() -> chunk.newMissingException(context.listLogCopies(header.key()))));
         } catch (CorruptObjectException failure) {
             var content = new LogChunk(header, readUnverified(header));
-            addChunk(content);
             SalvagedSections sections = SalvagedSections.classifyAppends(content);
             salvagedSections.put(header.key(), sections);
             for (SegmentOperations run : sections.damaged()) {
@@ -107,6 +105,7 @@ final class LogContents implements AutoCloseable {
                         .addFailure(new UnreadableRangeException(
                                 failure, run.segmentId(), run.startOffset(), run.getEndOffset()));
             }
+            return content;
         }
     }
 
@@ -217,7 +216,6 @@ final class LogContents implements AutoCloseable {
         copyBuffers.forEach(ByteBuf::release);
         compressionBuffers.close();
         recoveryBudget.release(chargedBytes);
-        inheritedShare.release(inheritedBytes);
     }
 
     private void addChunk(LogChunk chunk) {
