@@ -3,6 +3,10 @@ package io.epochstore.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.io.UncheckedIOException;
+import io.epochstore.client.PrefixPosition;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
@@ -183,6 +187,50 @@ class CommandEndToEndTest {
                     .getText();
 
             assertThat(output).isEqualTo("0123456789".substring(startOffset.intValue()));
+        }
+    }
+
+    /** An unwritable position file ends the first run, and undelivered bytes of a deleted segment the second. */
+    @Test
+    void subscribePrintsJsonLinesAndResumesFromItsPositionFile(@TempDir Path directory) throws Exception {
+        Path file = directory.resolve("position");
+        long segmentId = cluster.client().getSegmentInfo(name).join().segmentId();
+        int containerCount = cluster.client().getContainerCount();
+        String[] arguments = {"segment", "subscribe", "--prefix", name, "--position-file", file.toString()};
+        Files.write(file, PrefixPosition.atStart(name, containerCount).toByteArray());
+
+        CompletableFuture<CommandResult> first = CompletableFuture.supplyAsync(() -> runCommand(arguments));
+        RunningCluster.waitUntil(() -> readOffsets(file).equals(Map.of(segmentId, 10L)));
+        byte[] stored = Files.readAllBytes(file);
+        cluster.client().deleteSegment(segmentId).join();
+        RunningCluster.waitUntil(() -> readOffsets(file).isEmpty());
+        Files.createDirectory(directory.resolve("position.tmp"));
+        cluster.client().createSegment(name + "/next").join();
+
+        String fields = "\"name\":\"%s\",\"segmentId\":%d".formatted(name, segmentId);
+        assertThat(first.join().exitCode()).isNotZero();
+        assertThat(first.join().output().toStringUtf8().lines())
+                .startsWith(
+                        "{\"type\":\"discovered\"," + fields + ",\"offset\":0}",
+                        "{\"type\":\"data\"," + fields + ",\"offset\":0,\"data\":\"MDEyMzQ1Njc4OQ==\"}",
+                        "{\"type\":\"removed\"," + fields + "}");
+        Files.delete(directory.resolve("position.tmp"));
+        Files.write(
+                file,
+                PrefixPosition.fromByteArray(stored).withOffset(segmentId, 4).toByteArray());
+        cluster.moveSegment(segmentId);
+        CommandResult second = runCommand(arguments);
+        assertThat(second.exitCode()).as(second.error()).isEqualTo(ExitCodes.NOT_FOUND);
+        assertThat(second.error()).contains("was deleted", "from offset 4");
+        runCommand("segment", "subscribe", "--prefix", "other", "--position-file", file.toString())
+                .assertFailure(ExitCodes.INVALID_INPUT, "does not match --prefix 'other'");
+    }
+
+    private static Map<Long, Long> readOffsets(Path positionFile) {
+        try {
+            return PrefixPosition.fromByteArray(Files.readAllBytes(positionFile)).getOffsets();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
         }
     }
 

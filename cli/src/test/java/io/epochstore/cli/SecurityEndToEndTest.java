@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.client.PrefixSubscription;
+import io.epochstore.client.PrefixSegment;
+import io.epochstore.client.PrefixPosition;
+import io.epochstore.client.PrefixListener;
+import io.epochstore.client.DeliveryError;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.epochstore.cli.output.ExitCodes;
@@ -164,6 +169,26 @@ class SecurityEndToEndTest {
                 writer.deleteSegment(segmentId),
                 writer.getAdmin().setRetentionPaused(true),
                 writer.getAdmin().collectContainer(0));
+    }
+
+    @Test
+    void prefixSubscriptionNeedsAReadGrantOfItsWholePrefix() {
+        var listener = new PrefixListener() {
+            @Override
+            public void onData(PrefixSegment segment, long offset, ByteString data) {}
+
+            @Override
+            public void onError(DeliveryError error) {}
+        };
+        PrefixPosition granted = PrefixPosition.atEnd("trucks/", reader.getContainerCount());
+
+        try (PrefixSubscription subscription = reader.subscribePrefix(granted, listener)) {
+            subscription.whenStarted().join();
+        }
+        assertDenied(
+                writer.subscribePrefix(granted, listener).getCompletion(),
+                reader.subscribePrefix(PrefixPosition.atEnd("trucks", reader.getContainerCount()), listener)
+                        .getCompletion());
     }
 
     @Test

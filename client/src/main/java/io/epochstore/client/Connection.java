@@ -14,4 +14,5 @@ record Connection(String address, int index) {
     static final int PROBE_INDEX = RANGE_READ_INDEX + 1;
     static final int APPEND_INDEX = PROBE_INDEX + 1;
     static final int SUBSCRIPTION_INDEX = APPEND_INDEX + 1;
+    static final int PREFIX_INDEX = SUBSCRIPTION_INDEX + 1;
 }

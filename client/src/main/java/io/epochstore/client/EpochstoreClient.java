@@ -394,6 +394,25 @@ public final class EpochstoreClient implements AutoCloseable {
     }
 
     /**
+     * Delivers the bytes of all present and future segments whose names have the prefix of {@code position}, from that position
+     * on. It retries as {@link #subscribe} does. The listener runs on the callback thread, so it should return quickly.
+     *
+     * @throws RequestRefusedException if {@code position} is for another container count
+     */
+    public PrefixSubscription subscribePrefix(PrefixPosition position, PrefixListener listener) {
+        return PrefixConsumer.start(subscriptionStreams, routes, position, listener, null);
+    }
+
+    /**
+     * Subscribes to a prefix with a listener that may block. It runs on {@code executor}, one call at a time. The executor must
+     * not block or run a task on the submitting thread.
+     */
+    public PrefixSubscription subscribePrefix(PrefixPosition position, PrefixListener listener, Executor executor) {
+        return PrefixConsumer.start(
+                subscriptionStreams, routes, position, listener, requireNonNull(executor, "executor"));
+    }
+
+    /**
      * Fails all later appends, waits until every pending one has succeeded, failed or timed out, and then does what
      * {@link #abort} does. Unless a callback calls it, it returns after the callbacks of all earlier requests have run,
      * for which it waits at most the request timeout. An interrupt stays set and aborts the client. Idempotent.

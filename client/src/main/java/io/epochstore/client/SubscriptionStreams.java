@@ -27,7 +27,7 @@ final class SubscriptionStreams {
     private final RoutingTable routes;
     private final int windowBytes;
     private final Map<String, NodeStream> streams = new HashMap<>();
-    private final Set<TailSubscription> activeSubscriptions = new LinkedHashSet<>();
+    private final Set<RoutedOperation> activeSubscriptions = new LinkedHashSet<>();
 
     SubscriptionStreams(CallDispatcher dispatcher, RoutingTable routes, int windowBytes) {
         this.routes = routes;
@@ -43,12 +43,12 @@ final class SubscriptionStreams {
         return windowBytes;
     }
 
-    void startSubscription(TailSubscription subscription) {
+    void startSubscription(RoutedOperation subscription) {
         activeSubscriptions.add(subscription);
         subscription.start();
     }
 
-    void removeSubscription(TailSubscription subscription) {
+    void removeSubscription(RoutedOperation subscription) {
         activeSubscriptions.remove(subscription);
     }
 

@@ -19,6 +19,12 @@ public final class ProtocolLimits {
     /** The maximum size of a request of {@code OpenWriter} or {@code Subscribe}. */
     public static final int MAX_BATCH_REQUEST_BYTES = 1 << 20;
 
+    /** The maximum size of a request of {@code SubscribePrefix}. */
+    public static final int MAX_PREFIX_REQUEST_BYTES = 256 << 10;
+
+    /** The maximum payload size of one response of {@code SubscribePrefix}. */
+    public static final int MAX_PREFIX_PAYLOAD_BYTES = 2 << 20;
+
     /** The maximum size of a request that has no batch. */
     public static final int MAX_SIMPLE_REQUEST_BYTES = 16 << 10;
 

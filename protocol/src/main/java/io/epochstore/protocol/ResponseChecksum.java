@@ -1,5 +1,8 @@
 package io.epochstore.protocol;
 
+import io.epochstore.protocol.v1.PrefixResponseOrBuilder;
+import io.epochstore.protocol.v1.PrefixEvent;
+import io.epochstore.protocol.v1.PrefixDiscovery;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SubscriptionEvent;
 import io.netty.buffer.ByteBuf;
@@ -32,6 +35,29 @@ public final class ResponseChecksum {
             }
         }
         return result;
+    }
+
+    /** Returns the checksum of the fields of {@code response}, to which the caller adds the payload. */
+    public static ResponseChecksum startPrefix(PrefixResponseOrBuilder response) {
+        var result = new ResponseChecksum();
+        for (PrefixDiscovery discovery : response.getDiscoveriesList()) {
+            result.addNumber(discovery.getSegmentId());
+            result.addNumber(discovery.getOffset());
+            result.addData(ByteBuffer.wrap(discovery.getNameBytes().toByteArray()));
+        }
+        result.addNumber(response.getDiscoveryMark());
+        for (int index = 0; index < response.getSegmentIdsCount(); index++) {
+            result.addEvent(response.getSegmentIds(index), response.getOffsets(index), response.getLengths(index));
+        }
+        for (PrefixEvent event : response.getEventsList()) {
+            result.addNumber(event.getKindValue());
+            result.addEvent(event.getSegmentId(), event.getOffset(), event.getError().getReasonValue());
+        }
+        return result;
+    }
+
+    private void addNumber(long value) {
+        addData(fields.clear().putLong(value).flip());
     }
 
     /** Adds an event that has no error. */

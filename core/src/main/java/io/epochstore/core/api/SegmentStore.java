@@ -132,4 +132,7 @@ public interface SegmentStore {
     CompletableFuture<RangeRead> openUnconfirmedRead(long segmentId, long offset, long maxLength);
 
     <K> TailSession<K> openTailSession(TailListener<K> listener);
+
+    /** Follows all present and future segments whose names have a prefix, until the epoch ends. */
+    PrefixSession openPrefixSession(PrefixStart start, PrefixListener listener);
 }

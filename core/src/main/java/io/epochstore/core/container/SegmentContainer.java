@@ -1,5 +1,8 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.api.PrefixListener;
+import io.epochstore.core.api.PrefixStart;
+import io.epochstore.core.api.PrefixSession;
 import com.google.common.math.LongMath;
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.AppendResults;
@@ -191,6 +194,13 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     @Override
     public <K> TailSession<K> openTailSession(TailListener<K> listener) {
         return new ContainerTailSession<>(lifecycle, new TailSubscriber<>(listener, scope, tenant), getIds());
+    }
+
+    @Override
+    public PrefixSession openPrefixSession(PrefixStart start, PrefixListener listener) {
+        var session = new ContainerPrefixSession(lifecycle);
+        session.start(start, listener, scope, tenant);
+        return session;
     }
 
     @Override

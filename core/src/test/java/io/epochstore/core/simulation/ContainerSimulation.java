@@ -1,5 +1,6 @@
 package io.epochstore.core.simulation;
 
+import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.Damage;
@@ -151,7 +152,7 @@ final class ContainerSimulation {
                             .allMatch(Damage.NONE::equals));
             retryOnEachContainer("checkpoint", context -> context.callContainer(Container::checkpointNow));
             takeOverOnNewNode();
-            readBackAndDeleteSegments();
+            readBackAndDeleteSegments(workload);
             cluster.getBuckets().restoreBucket();
             awaitCollection();
         }
@@ -179,7 +180,7 @@ final class ContainerSimulation {
         }
     }
 
-    private void readBackAndDeleteSegments() {
+    private void readBackAndDeleteSegments(Workload workload) {
         var reads = new ReadRequests(history, choices);
         retryOnEachContainer("read back all segments", context -> {
             context.callContainer(container -> container.setRetentionPaused(true));
@@ -187,8 +188,9 @@ final class ContainerSimulation {
                 context.callContainer(Container::compactNow);
             }
             Set<Long> listedIds = new TreeSet<>();
-            context.callContainer(container -> container.listSegments("", "", Limits.MAX_PAGE_SIZE))
-                    .forEach(info -> listedIds.add(context.recordInfo(info).segmentId()));
+            List<SegmentInfo> segments =
+                    context.callContainer(container -> container.listSegments("", "", Limits.MAX_PAGE_SIZE));
+            segments.forEach(info -> listedIds.add(context.recordInfo(info).segmentId()));
             Span span = context.finishSpan();
             history.getEvents(Response.class).stream()
                     .map(Response::segmentId)
@@ -199,6 +201,7 @@ final class ContainerSimulation {
                     .forEach(segmentId -> history.addEvent(new Absent(segmentId, span)));
             listedIds.forEach(segmentId -> reads.readRetainedBytes(context, segmentId));
             listedIds.forEach(segmentId -> reads.findAppendsByTime(context, segmentId));
+            workload.drainPrefix(context, segments);
         });
         // Not recorded: the invariants treat the segments as complete up to the read-back.
         retryOnEachContainer(

@@ -1,5 +1,6 @@
 package io.epochstore.core.simulation;
 
+import io.epochstore.core.api.PrefixBatch;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.epochstore.core.api.ContainerStatus;
@@ -114,6 +115,17 @@ final class History {
 
     /** The offset that a read or a tail reported, and the one that its delivered bytes imply. */
     record PositionReported(long segmentId, long reportedOffset, long expectedOffset) implements SegmentEvent {}
+
+    /** {@code isLater} means that the consumer had a discovery mark when the session started. */
+    record PrefixDiscovered(long segmentId, PrefixBatch.Discovery discovery, String prefix, boolean isLater)
+            implements SegmentEvent {}
+
+    record PrefixReceived(long segmentId, long offset, int length) implements SegmentEvent {}
+
+    record PrefixReported(long segmentId, PrefixBatch.Event event, long tick) implements SegmentEvent {}
+
+    /** The final position of a consumer of a prefix, and the lengths of the matching segments. */
+    record PrefixDrained(Map<Long, Long> offsets, Map<Long, Long> lengths) implements Event {}
 
     record TruncateRequested(long segmentId, long offset, long tick) implements SegmentEvent {}
 

@@ -9,6 +9,7 @@ interface Invariant extends NamedInvariant<History> {
         return List.of(
                 new AcknowledgedAppendsAreDurable(),
                 new ReadsAreContiguous(),
+                new PrefixesSkipNothing(),
                 new TimeLookupsSkipNothing(),
                 new PausedRetentionRemovesNothing(),
                 new FencedEpochsHaveNoEffect(),

@@ -29,6 +29,7 @@ final class Workload {
     private static final int OTHER_CLIENT_COUNT = 3;
     private static final int RUNS_PER_PAUSE_CLIENT = 4;
     private static final int RUNS_PER_WIDE_BATCH = 5;
+    private static final int CONTAINERS_PER_PREFIX_CLIENT = 2;
     private static final int RUNS_PER_ATTRIBUTE_CLIENT = 3;
 
     private final RunContext run;
@@ -40,6 +41,7 @@ final class Workload {
     private final ReadRequests reads;
     private final Map<String, Long> segmentIdsByName = new TreeMap<>();
     private final List<CompletableFuture<Void>> clients = new ArrayList<>();
+    private final List<PrefixClient> prefixClients = new ArrayList<>();
     private boolean stopped;
 
     Workload(RunContext run, RequestRouter router) {
@@ -65,6 +67,21 @@ final class Workload {
         if (choices.drawOneIn(RUNS_PER_WIDE_BATCH)) {
             clients.add(scheduler.forkAction("wide-batch", this::runWideBatches));
         }
+        for (int containerId : run.cluster().getContainerIds()) {
+            if (choices.drawOneIn(CONTAINERS_PER_PREFIX_CLIENT)) {
+                var client = new PrefixClient(run, containerId);
+                prefixClients.add(client);
+                clients.add(scheduler.forkAction("prefix", () -> client.runSessions(router, () -> !stopped)));
+            }
+        }
+    }
+
+    /** Lets the prefix consumer of the container of {@code context}, if any, receive the rest of {@code segments}. */
+    void drainPrefix(RequestContext context, List<SegmentInfo> segments) {
+        prefixClients.stream()
+                .filter(client -> client.getContainerId()
+                        == context.getContainer().getStatus().containerId())
+                .forEach(client -> client.drainSegments(context, segments));
     }
 
     /** Returns a future that completes when every writer knows the outcome of all its appends. */

@@ -26,6 +26,8 @@ public record RequestLimit(String methodName, int maxBytes) {
             ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
             SegmentServiceGrpc.getSubscribeMethod().getFullMethodName(),
             ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
+            SegmentServiceGrpc.getSubscribePrefixMethod().getFullMethodName(),
+            ProtocolLimits.MAX_PREFIX_REQUEST_BYTES,
             AdminServiceGrpc.getImportMetadataMethod().getFullMethodName(),
             ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
             ProtectionServiceGrpc.getChangeRulesMethod().getFullMethodName(),

@@ -51,6 +51,7 @@ public final class SegmentGateway {
                     .put(SegmentServiceGrpc.getUpdateAttributesMethod().getFullMethodName(), Permission.WRITE)
                     .put(SegmentServiceGrpc.getReadMethod().getFullMethodName(), Permission.READ)
                     .put(SegmentServiceGrpc.getSubscribeMethod().getFullMethodName(), Permission.READ)
+                    .put(SegmentServiceGrpc.getSubscribePrefixMethod().getFullMethodName(), Permission.READ)
                     .put(SegmentServiceGrpc.getCreateSegmentMethod().getFullMethodName(), Permission.WRITE)
                     .put(SegmentServiceGrpc.getOpenWriterMethod().getFullMethodName(), Permission.WRITE)
                     .put(SegmentServiceGrpc.getRemoveWriterMethod().getFullMethodName(), Permission.WRITE)

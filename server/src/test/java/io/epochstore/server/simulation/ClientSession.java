@@ -52,6 +52,10 @@ final class ClientSession {
         if (closesEarly) {
             scheduler.sleep(choices.drawDuration(1000, 30_000));
         } else {
+            if (choices.drawOneIn(2)) {
+                var scenario = new PrefixScenario(history, endpoint, client, workload.getSegmentIds());
+                subscriptions.add(scheduler.forkAction("prefix consumer", scenario::runSubscriptions));
+            }
             while (!workload.isStopping()) {
                 scheduler.sleep(POLL_INTERVAL);
             }

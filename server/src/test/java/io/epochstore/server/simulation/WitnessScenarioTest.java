@@ -4,6 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.client.PrefixSubscription;
+import io.epochstore.client.PrefixSegment;
+import io.epochstore.client.PrefixPosition;
+import io.epochstore.client.PrefixListener;
+import io.epochstore.client.DeliveryError;
+import com.google.protobuf.ByteString;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.SegmentWriter;
@@ -266,6 +272,43 @@ class WitnessScenarioTest {
             scenario.appendByNewClient("XY");
 
             scenario.assertRefused(ErrorReason.COMMIT_LOST, subscription.getCompletion());
+            assertThat(received).containsExactly("a");
+        });
+    }
+
+    /** The second client has no receipt except that of the stored position. */
+    @Test
+    void prefixSubscriptionAndItsStoredPositionDoNotContinueAfterALostAppend() {
+        runScenario(0, scenario -> {
+            List<String> received = new ArrayList<>();
+            var listener = new PrefixListener() {
+                @Override
+                public void onData(PrefixSegment segment, long offset, ByteString data) {
+                    received.add(data.toStringUtf8());
+                }
+
+                @Override
+                public void onError(DeliveryError error) {
+                    received.add(error.toString());
+                }
+            };
+            PrefixSubscription subscription = scenario.connectClient()
+                    .subscribePrefix(
+                            PrefixPosition.atStart("wit", scenario.client().getContainerCount()), listener);
+            scenario.scheduler().await(subscription.whenStarted());
+            scenario.append("a");
+            scenario.scheduler().sleep(Duration.ofMillis(50));
+            byte[] stored = subscription.getPosition().toByteArray();
+
+            scenario.loseTailAndWitness();
+            scenario.appendByNewClient("XY");
+
+            scenario.assertRefused(ErrorReason.COMMIT_LOST, subscription.getCompletion());
+            scenario.assertRefused(
+                    ErrorReason.COMMIT_LOST,
+                    scenario.connectClient()
+                            .subscribePrefix(PrefixPosition.fromByteArray(stored), listener)
+                            .getCompletion());
             assertThat(received).containsExactly("a");
         });
     }

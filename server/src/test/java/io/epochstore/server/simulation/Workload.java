@@ -136,6 +136,10 @@ final class Workload {
                 operatorEndpoint, "script", () -> task.accept(operator.resultNow(), operatorEndpoint.getScheduler()));
     }
 
+    List<Long> getSegmentIds() {
+        return List.copyOf(segmentIds);
+    }
+
     long getFirstSegmentId() {
         return segmentIds.getFirst();
     }

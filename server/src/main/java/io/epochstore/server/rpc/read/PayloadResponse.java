@@ -1,5 +1,6 @@
 package io.epochstore.server.rpc.read;
 
+import io.epochstore.protocol.v1.PrefixResponse;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
@@ -56,6 +57,12 @@ record PayloadResponse(MessageLite fields, int payloadFieldNumber, List<ByteBuf>
                 .setCrc32C(finishChecksum(ResponseChecksum.startEvents(events), payload))
                 .build();
         return new PayloadResponse(fields, SubscribeResponse.PAYLOAD_FIELD_NUMBER, payload);
+    }
+
+    /** Returns a response of {@code SubscribePrefix} with its checksum. */
+    static PayloadResponse ofPrefix(PrefixResponse.Builder fields, List<ByteBuf> payload) {
+        fields.setCrc32C(finishChecksum(ResponseChecksum.startPrefix(fields), payload));
+        return new PayloadResponse(fields.build(), PrefixResponse.PAYLOAD_FIELD_NUMBER, payload);
     }
 
     private static int finishChecksum(ResponseChecksum checksum, List<ByteBuf> payload) {

@@ -1,5 +1,6 @@
 package io.epochstore.server.rpc.read;
 
+import io.epochstore.protocol.v1.PrefixRequest;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SubscribeRequest;
@@ -11,7 +12,7 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.stub.ServerCalls;
 import java.util.List;
 
-/** Binds {@code Read} and {@code Subscribe}, with a response marshaller that keeps the payloads off the heap. */
+/** Binds {@code Read}, {@code Subscribe} and {@code SubscribePrefix}, with a response marshaller that keeps the payloads off the heap. */
 public final class ReadMethods {
 
     private final RequestRouter router;
@@ -40,7 +41,12 @@ public final class ReadMethods {
                 new RangeReadCall(router.restrictToCaller(), scheduler, request, responses).start();
         ServerCalls.BidiStreamingMethod<SubscribeRequest, PayloadResponse> subscribe = responses ->
                 new SubscribeCall(router.restrictToCaller(), limiter, scheduler.newSerialExecutor(), responses);
+        ServerCalls.BidiStreamingMethod<PrefixRequest, PayloadResponse> subscribePrefix =
+                responses -> new SubscribePrefixCall(router.restrictToCaller(), responses);
         return List.of(
+                ServerMethodDefinition.create(
+                        replaceResponseMarshaller(SegmentServiceGrpc.getSubscribePrefixMethod()),
+                        ServerCalls.asyncBidiStreamingCall(subscribePrefix)),
                 ServerMethodDefinition.create(
                         replaceResponseMarshaller(SegmentServiceGrpc.getReadMethod()),
                         ServerCalls.asyncServerStreamingCall(read)),

@@ -1,0 +1,200 @@
+package io.epochstore.core.read.prefix;
+
+import com.google.common.collect.Lists;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.PrefixBatch;
+import io.epochstore.core.api.PrefixListener;
+import io.epochstore.core.api.PrefixStart;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.log.LogHeader;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.metadata.Lineage;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.core.state.segment.Rejections;
+import io.epochstore.core.state.segment.SegmentState;
+import io.epochstore.core.state.segment.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Compares a consumer's position with one snapshot. Blocks; single use. */
+final class PrefixLoader {
+    private static final int MAX_CONCURRENT_ROWS = 64;
+
+    private final Snapshot snapshot;
+    private final PrefixStart start;
+    private final NameScope scope;
+    private final Lineage lineage;
+    private final PrefixState state;
+    private final SegmentCursors cursors;
+
+    PrefixLoader(Snapshot snapshot, PrefixStart start, NameScope scope, Lineage lineage, PrefixListener listener) {
+        this.snapshot = snapshot;
+        this.start = start;
+        this.scope = scope;
+        this.lineage = lineage;
+        state = new PrefixState(start.prefix(), scope, lineage, listener);
+        cursors = state.cursors;
+    }
+
+    /** Throws {@code INVALID_ARGUMENT} or {@code ACCESS_DENIED} unless a subscription may have {@code start}. */
+    static void checkStart(PrefixStart start, NameScope scope, int containerId) {
+        Rejections.checkNamePart("prefix", start.prefix());
+        Rejections.checkAccess(start.prefix(), scope);
+        Rejections.checkAtLeast("discoveryMark", start.discoveryMark(), 0);
+        long previousId = 0;
+        for (int index = 0; index < start.segmentIds().length(); index++) {
+            long segmentId = start.segmentIds().get(index);
+            if (segmentId <= previousId || segmentId % Format.MAX_CONTAINERS != containerId) {
+                throw Rejections.newInvalidArgument("segment id %d is not above %d, or not of container %d"
+                        .formatted(segmentId, previousId, containerId));
+            }
+            Rejections.checkAtLeast("offset", start.offsets().get(index), 0);
+            previousId = segmentId;
+        }
+    }
+
+    PrefixState loadState() {
+        state.updateCharge();
+        // The names table would be shorter, but it has neither the lengths nor the deleted segments.
+        snapshot.tables()
+                .scanSegments(0)
+                .filter(row -> state.matchesName(row.name()))
+                .forEach(this::addRow);
+        snapshot.log().forEach(chunk -> replayHeader(chunk.getHeader()));
+        long nextSerial = snapshot.loadCounters().nextSerial();
+        state.discoveryMark = lineage.toPublicId(nextSerial * Format.MAX_CONTAINERS);
+        for (List<Integer> positionIndexes : Lists.partition(applyKnownOffsets(), MAX_CONCURRENT_ROWS)) {
+            checkAbsent(positionIndexes);
+            positionIndexes.forEach(index ->
+                    addAbsence(start.segmentIds().get(index), start.offsets().get(index), nextSerial));
+            state.updateCharge();
+        }
+        for (int index = 0; index < cursors.getCount(); index++) {
+            if (!cursors.hasFlag(index, SegmentCursors.KNOWN)) {
+                startUnknown(index);
+            }
+        }
+        state.updateCharge();
+        return state;
+    }
+
+    /** Until the position is applied, the next offset of a cursor is its segment's start offset. */
+    private void addRow(SegmentRow row) {
+        int index = cursors.insert(row.segmentId(), row.name(), row.startOffset(), row.length());
+        var segment = new SegmentState(row);
+        cursors.setFlag(index, segment.isSealed() ? SegmentCursors.SEALED : 0);
+        cursors.setFlag(index, segment.isDeleted() ? SegmentCursors.DELETED : 0);
+        state.updateCharge();
+    }
+
+    private void replayHeader(LogHeader header) {
+        state.applyCreations(header);
+        for (SegmentOperations section : header.segments()) {
+            int index = cursors.findIndex(section.segmentId());
+            if (index >= 0) {
+                state.applySection(index, section);
+                for (LogOperation operation : section.getControlOperations()) {
+                    if (operation instanceof LogOperation.TruncateSegment truncate) {
+                        cursors.setNextOffset(index, truncate.startOffset());
+                    }
+                }
+            }
+        }
+        state.updateCharge();
+    }
+
+    /** Returns the indexes in the position of the ids that have no cursor. */
+    private List<Integer> applyKnownOffsets() {
+        List<Integer> absentIndexes = new ArrayList<>();
+        for (int positionIndex = 0; positionIndex < start.segmentIds().length(); positionIndex++) {
+            int index = cursors.findIndex(lineage.toStoredId(start.segmentIds().get(positionIndex)));
+            if (index < 0) {
+                absentIndexes.add(positionIndex);
+                continue;
+            }
+            resumeCursor(index, start.offsets().get(positionIndex));
+            if (start.omitKnown()) {
+                cursors.dropName(index);
+            }
+        }
+        return absentIndexes;
+    }
+
+    private void resumeCursor(int index, long offset) {
+        long length = cursors.getLength(index);
+        if (offset > length) {
+            throw new ContainerException(
+                    ErrorCode.OFFSET_OUT_OF_RANGE,
+                    "the position has offset %d of segment %d, whose length is %d"
+                            .formatted(offset, state.getPublicId(index), length),
+                    length);
+        }
+        cursors.setNextOffset(index, offset);
+        cursors.setFlag(index, SegmentCursors.KNOWN);
+    }
+
+    /** A segment that exists outside the prefix or the scope must not be reported as deleted. */
+    private void checkAbsent(List<Integer> positionIndexes) {
+        List<Long> storedIds = positionIndexes.stream()
+                .map(index -> lineage.toStoredId(start.segmentIds().get(index)))
+                .filter(storedId -> storedId != Lineage.NO_SEGMENT_ID)
+                .toList();
+        for (SegmentState segment : snapshot.loadSegments(storedIds).values()) {
+            if (!segment.isDeleted()) {
+                segment.checkAccess(scope);
+                throw Rejections.newInvalidArgument("the position has segment %d, whose name lacks the prefix '%s'"
+                        .formatted(lineage.toPublicId(segment.getId()), start.prefix()));
+            }
+        }
+    }
+
+    private void addAbsence(long publicId, long offset, long nextSerial) {
+        boolean isCurrentId = lineage.toStoredId(publicId) != Lineage.NO_SEGMENT_ID
+                && lineage.isIssued(publicId, nextSerial, snapshot.tables());
+        ContainerException error = isCurrentId
+                ? new ContainerException(
+                        ErrorCode.SEGMENT_NOT_FOUND,
+                        "segment %d was deleted, and whether it had bytes from offset %d on is no longer recorded"
+                                .formatted(publicId, offset))
+                : continueFork(publicId, offset);
+        state.absences.add(new PrefixBatch.Event(PrefixBatch.Kind.REMOVED, publicId, offset, Optional.of(error)));
+    }
+
+    /** Lets the successor of the outdated {@code publicId} continue after the bytes that both share, and returns the error. */
+    private ContainerException continueFork(long publicId, long offset) {
+        String subject = "segment " + publicId + " is from a history that a restore or repair has ended: ";
+        Optional<Lineage.Fork> fork = lineage.findFork(publicId, snapshot.tables());
+        int index = fork.map(found -> cursors.findIndex(found.storedId())).orElse(-1);
+        if (index < 0) {
+            return new ContainerException(ErrorCode.HISTORY_DIVERGED, subject + "it has no successor");
+        }
+        long forkLength = fork.orElseThrow().length();
+        if (!cursors.hasFlag(index, SegmentCursors.KNOWN)) {
+            resumeCursor(index, Math.min(offset, forkLength));
+        }
+        return new ContainerException(
+                ErrorCode.HISTORY_DIVERGED,
+                subject
+                        + "its bytes below offset %d continue as segment %d, and any later ones are lost"
+                                .formatted(forkLength, state.getPublicId(index)),
+                forkLength,
+                state.getPublicId(index));
+    }
+
+    /** A segment that was created after the consumer's first session starts at 0, so that its truncation is reported. */
+    private void startUnknown(int index) {
+        boolean isResumed = start.discoveryMark() != 0;
+        if (cursors.hasFlag(index, SegmentCursors.DELETED)
+                && (!isResumed || state.getPublicId(index) < start.discoveryMark())) {
+            cursors.remove(index);
+        } else if (isResumed) {
+            cursors.setNextOffset(index, 0);
+        } else if (start.atEnd()) {
+            cursors.setNextOffset(index, cursors.getLength(index));
+        }
+    }
+}

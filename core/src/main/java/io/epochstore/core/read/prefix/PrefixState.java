@@ -1,0 +1,135 @@
+package io.epochstore.core.read.prefix;
+
+import io.netty.buffer.ByteBuf;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.PrefixBatch;
+import io.epochstore.core.api.PrefixListener;
+import io.epochstore.core.format.log.LogHeader;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.metadata.Lineage;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** The segments that match one subscription, as of some log position, and what its consumer has received of them. Not thread-safe. */
+final class PrefixState {
+    /** The subscription itself, and its waiting reads. */
+    private static final int FIXED_BYTES = 16 << 10;
+
+    private static final int EVENT_BYTES = 320;
+
+    /** The charge changes in steps of this size. */
+    private static final int CHARGE_STEP_BYTES = 16 << 10;
+
+    final SegmentCursors cursors = new SegmentCursors();
+
+    /** The events of the ids in the consumer's position that name no segment. They precede all data. */
+    final Queue<PrefixBatch.Event> absences = new ArrayDeque<>();
+
+    final Lineage lineage;
+
+    /** Every matching segment with a lower public id has or had a cursor. */
+    long discoveryMark;
+
+    private final String prefix;
+    private final NameScope scope;
+    private final PrefixListener listener;
+    private long chargedBytes;
+
+    PrefixState(String prefix, NameScope scope, Lineage lineage, PrefixListener listener) {
+        this.prefix = prefix;
+        this.scope = scope;
+        this.lineage = lineage;
+        this.listener = listener;
+    }
+
+    boolean matchesName(String name) {
+        return name.startsWith(prefix) && scope.contains(name);
+    }
+
+    long getPublicId(int index) {
+        return lineage.toPublicId(cursors.getId(index));
+    }
+
+    /** Adds the matching segments that {@code header} creates. Must precede {@link #applySection} of its sections. */
+    void applyCreations(LogHeader header) {
+        for (LogOperation operation : header.getControlOperations()) {
+            if (operation instanceof LogOperation.CreateSegment create && matchesName(create.name())) {
+                int index =
+                        cursors.insert(create.segmentId(), create.name(), create.startOffset(), create.startOffset());
+                discoveryMark = getPublicId(index) + 1;
+            }
+        }
+    }
+
+    /** A truncation has no effect here: only a read that misses bytes has to report it. */
+    void applySection(int index, SegmentOperations section) {
+        cursors.raiseLength(index, section.getEndOffset());
+        for (LogOperation operation : section.getControlOperations()) {
+            switch (operation) {
+                case LogOperation.SealSegment _ -> cursors.setFlag(index, SegmentCursors.SEALED);
+                case LogOperation.DeleteSegment _ -> cursors.setFlag(index, SegmentCursors.DELETED);
+                case LogOperation.CreateSegment _,
+                        LogOperation.TruncateSegment _,
+                        LogOperation.SetRetention _,
+                        LogOperation.ChangeRule _,
+                        LogOperation.WriterOperation _,
+                        LogOperation.AttributeOperation _ -> {}
+            }
+        }
+    }
+
+    boolean hasDiscoveries() {
+        return cursors.findFirstName() >= 0;
+    }
+
+    /** Returns false if {@code batch} has no room for all segments that the consumer has yet to discover. */
+    boolean tryAddDiscoveries(BatchBuilder batch) {
+        for (int index = cursors.findFirstName(); index >= 0; index = cursors.findFirstName()) {
+            if (!batch.tryAddDiscovery(new PrefixBatch.Discovery(
+                    getPublicId(index), cursors.getName(index), cursors.getNextOffset(index)))) {
+                return false;
+            }
+            cursors.dropName(index);
+        }
+        return true;
+    }
+
+    /** Adds absences until {@code batch} is full. It must then take no bytes, which would precede its events. */
+    void addAbsences(BatchBuilder batch) {
+        while (!absences.isEmpty() && batch.tryAddEvent(absences.element())) {
+            absences.remove();
+        }
+    }
+
+    /**
+     * Delivers the {@code length} bytes from {@code startOffset}, which are at {@code sourceIndex} of {@code source}, as far as
+     * they continue the cursor at {@code index}. Returns false if {@code batch} has no room for that part.
+     */
+    boolean tryAddBytes(BatchBuilder batch, int index, long startOffset, ByteBuf source, int sourceIndex, int length) {
+        long offset = cursors.getNextOffset(index);
+        if (offset < startOffset || offset >= startOffset + length) {
+            return true;
+        }
+        int deliveredBytes = (int) (offset - startOffset);
+        int addedBytes = batch.addRange(
+                getPublicId(index), offset, source, sourceIndex + deliveredBytes, length - deliveredBytes);
+        cursors.setNextOffset(index, offset + addedBytes);
+        return deliveredBytes + addedBytes == length;
+    }
+
+    /** Makes the listener's charge cover this state, or throws {@code OVERLOADED}. */
+    void updateCharge() {
+        long heapBytes = FIXED_BYTES + cursors.estimateHeapBytes() + (long) EVENT_BYTES * absences.size();
+        long totalBytes = Math.ceilDiv(heapBytes, CHARGE_STEP_BYTES) * CHARGE_STEP_BYTES;
+        if (totalBytes != chargedBytes && !listener.tryResizeState(totalBytes)) {
+            throw new ContainerException(
+                    ErrorCode.OVERLOADED,
+                    "the node has no memory for the %d bytes of a subscription to %d segments"
+                            .formatted(totalBytes, cursors.getCount()));
+        }
+        chargedBytes = totalBytes;
+    }
+}

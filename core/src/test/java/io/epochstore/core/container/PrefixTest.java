@@ -1,0 +1,337 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.HistoryFixture.copyObjects;
+import static io.epochstore.core.container.HistoryFixture.restoreObjects;
+import static io.epochstore.core.container.HistoryFixture.startHistory;
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.ImmutableLongArray;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.PrefixBatch;
+import io.epochstore.core.api.PrefixListener;
+import io.epochstore.core.api.PrefixSession;
+import io.epochstore.core.api.PrefixStart;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.history.IdRenewal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Subscriptions to a prefix in one container. */
+class PrefixTest {
+    /** Keeps a position, and describes each event by one line. */
+    private static final class Consumer implements PrefixListener {
+        final Map<Long, Long> offsets = new TreeMap<>();
+        final CompletableFuture<Void> failure = new CompletableFuture<>();
+        private final Map<Long, String> names = new HashMap<>();
+        private final List<String> lines = new ArrayList<>();
+        private final TestCluster cluster;
+        private final String prefix;
+        boolean atEnd;
+        long maxStateBytes = Long.MAX_VALUE;
+        long stateBytes;
+        private PrefixSession session;
+        private long discoveryMark;
+        private boolean receiving;
+
+        Consumer(TestCluster cluster, String prefix) {
+            this.cluster = cluster;
+            this.prefix = prefix;
+        }
+
+        Consumer connect(Container container) {
+            session = container.openPrefixSession(
+                    new PrefixStart(
+                            prefix,
+                            ImmutableLongArray.copyOf(offsets.keySet()),
+                            ImmutableLongArray.copyOf(offsets.values()),
+                            discoveryMark,
+                            atEnd,
+                            /* omitKnown= */ true),
+                    this);
+            return this;
+        }
+
+        /** Returns the events since the last call, after receiving for 20 s. One batch stays requested. */
+        List<String> receive() {
+            receiving = true;
+            session.requestBatch(1 << 20);
+            cluster.sleepMillis(20_000);
+            receiving = false;
+            List<String> received = List.copyOf(lines);
+            lines.clear();
+            return received;
+        }
+
+        void disconnect() {
+            session.close();
+        }
+
+        @Override
+        public boolean tryResizeState(long totalBytes) {
+            stateBytes = totalBytes;
+            return totalBytes <= maxStateBytes;
+        }
+
+        @Override
+        public boolean tryChargeBatch(int bytes) {
+            return true;
+        }
+
+        @Override
+        public void onBatch(PrefixBatch batch) {
+            for (PrefixBatch.Discovery discovery : batch.discoveries()) {
+                names.put(discovery.segmentId(), discovery.name());
+                record(discovery.segmentId(), discovery.offset(), "from " + discovery.offset());
+            }
+            discoveryMark = Math.max(discoveryMark, batch.discoveryMark());
+            String payload =
+                    batch.payload().stream().map(part -> part.toString(UTF_8)).collect(Collectors.joining());
+            for (int index = 0, start = 0; index < batch.lengths().length(); index++) {
+                int length = batch.lengths().get(index);
+                long offset = batch.offsets().get(index);
+                record(batch.segmentIds().get(index), offset + length, offset + " " + payload.substring(start, start + length));
+                start += length;
+            }
+            for (PrefixBatch.Event event : batch.events()) {
+                String error = event.error().map(found -> " " + found.getCode()).orElse("");
+                record(event.segmentId(), event.offset(), event.kind() + " " + event.offset() + error);
+                if (event.kind() == PrefixBatch.Kind.REMOVED) {
+                    offsets.remove(event.segmentId());
+                }
+            }
+            if (receiving) {
+                session.requestBatch(1 << 20);
+            }
+        }
+
+        @Override
+        public void onFailure(ContainerException error) {
+            failure.completeExceptionally(error);
+        }
+
+        private void record(long segmentId, long nextOffset, String text) {
+            offsets.put(segmentId, nextOffset);
+            lines.add(names.get(segmentId) + ": " + text);
+        }
+    }
+
+    private static Writer createWithText(TestCluster cluster, Container container, String name, String text) {
+        Writer writer = cluster.createSegment(container, name);
+        cluster.append(container, writer.newAppend(1, text));
+        return writer;
+    }
+
+    @Test
+    void followsCreationsSealsAndDeletionsOfMatchingSegments() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer old = createWithText(cluster, container, "t/old", "abc");
+            cluster.await(container.truncateSegment(old.segmentId(), 1));
+            var fromStart = new Consumer(cluster, "t/").connect(container);
+            var fromEnd = new Consumer(cluster, "t/");
+            fromEnd.atEnd = true;
+            assertThat(fromStart.receive()).containsExactly("t/old: from 1", "t/old: 1 bc");
+            assertThat(fromEnd.connect(container).receive()).containsExactly("t/old: from 3");
+
+            createWithText(cluster, container, "other", "x");
+            Writer added = createWithText(cluster, container, "t/new", "de");
+            cluster.await(container.sealSegment(added.segmentId()));
+            cluster.await(container.deleteSegment(old.segmentId()));
+
+            for (Consumer consumer : List.of(fromStart, fromEnd)) {
+                assertThat(consumer.receive())
+                        .containsSubsequence("t/new: from 0", "t/new: 0 de", "t/new: SEALED 2")
+                        .contains("t/old: REMOVED 3")
+                        .hasSize(4);
+            }
+        });
+    }
+
+    @Test
+    void resumesExactlyAfterCompactionAndATakeover() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = createWithText(cluster, first, "t/1", "abc");
+            var consumer = new Consumer(cluster, "t/").connect(first);
+            consumer.receive();
+            consumer.disconnect();
+            cluster.append(first, writer.newAppend(2, "def"));
+            createWithText(cluster, first, "t/2", "gh");
+            cluster.await(first.checkpointNow());
+            cluster.await(first.compactNow());
+
+            consumer.connect(cluster.openContainer("b"));
+
+            assertThat(consumer.receive()).containsExactlyInAnyOrder("t/2: from 0", "t/1: 3 def", "t/2: 0 gh");
+        });
+    }
+
+    @Test
+    void reportsBytesThatWereRemovedWhileTheConsumerStalled() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer truncated = cluster.createSegment(container, "t/truncated");
+            var consumer = new Consumer(cluster, "t/").connect(container);
+            consumer.receive();
+            // This uses up the requested batch.
+            Writer deleted = createWithText(cluster, container, "t/deleted", "abcd");
+            cluster.append(container, truncated.newAppend(1, "abcd"));
+            cluster.await(container.truncateSegment(truncated.segmentId(), 3));
+            cluster.await(container.deleteSegment(deleted.segmentId()));
+            cluster.await(container.checkpointNow());
+            cluster.await(container.collectNow());
+
+            assertThat(consumer.receive())
+                    .containsSubsequence(
+                            "t/deleted: from 0", "t/deleted: SKIPPED 4 SEGMENT_NOT_FOUND", "t/deleted: REMOVED 4")
+                    .containsSubsequence("t/truncated: SKIPPED 3 OFFSET_TRUNCATED", "t/truncated: 3 d")
+                    .hasSize(5);
+        });
+    }
+
+    @Test
+    void reportsBytesThatWereRemovedWhileTheConsumerWasDisconnected() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer collected = createWithText(cluster, container, "t/collected", "ab");
+            var consumer = new Consumer(cluster, "t/").connect(container);
+            consumer.receive();
+            consumer.disconnect();
+            cluster.await(container.deleteSegment(collected.segmentId()));
+            cluster.await(container.checkpointNow());
+            cluster.await(container.collectNow());
+            cluster.await(container.truncateSegment(
+                    createWithText(cluster, container, "t/truncated", "abc").segmentId(), 2));
+            cluster.await(container.deleteSegment(
+                    createWithText(cluster, container, "t/deleted", "abc").segmentId()));
+
+            assertThat(consumer.connect(cluster.openContainer("b")).receive())
+                    .contains("t/collected: REMOVED 2 SEGMENT_NOT_FOUND")
+                    .containsSubsequence(
+                            "t/truncated: from 0", "t/truncated: SKIPPED 2 OFFSET_TRUNCATED", "t/truncated: 2 c")
+                    .containsSubsequence(
+                            "t/deleted: from 0", "t/deleted: SKIPPED 3 SEGMENT_NOT_FOUND", "t/deleted: REMOVED 3")
+                    .hasSize(7);
+        });
+    }
+
+    @Test
+    void damageBlocksOnlyItsSegmentAndOnlyWhileItLasts() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            createWithText(cluster, container, "t/damaged", "first");
+            cluster.await(container.checkpointNow());
+            String key = cluster.findKeys("/pack/").getFirst();
+            createWithText(cluster, container, "t/intact", "second");
+            byte[] original = DamageAssertions.corruptText(cluster, key, "first");
+            var consumer = new Consumer(cluster, "t/").connect(container);
+
+            assertThat(consumer.receive())
+                    .containsExactly(
+                            "t/damaged: from 0",
+                            "t/intact: from 0",
+                            "t/intact: 0 second",
+                            "t/damaged: BLOCKED 0 DATA_CORRUPTED");
+            cluster.getObjects().put(key, original);
+            assertThat(consumer.receive()).containsExactly("t/damaged: 0 first");
+        });
+    }
+
+    @Test
+    void restoreIsReportedBeforeTheSuccessorContinuesAtTheFork() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("original");
+            Writer ahead = createWithText(cluster, owner, "t/ahead", "kept");
+            var consumer = new Consumer(cluster, "t/").connect(owner);
+            Writer behind = createWithText(cluster, owner, "t/behind", "ab");
+            Map<String, byte[]> copy = copyObjects(cluster);
+            cluster.append(owner, ahead.newAppend(2, "lost"));
+            createWithText(cluster, owner, "t/discarded", "x");
+            consumer.receive();
+            consumer.offsets.put(behind.segmentId(), 1L);
+            consumer.disconnect();
+            owner.close();
+            restoreObjects(cluster, copy);
+            var _ = startHistory(cluster, IdRenewal.ALL);
+
+            assertThat(consumer.connect(cluster.openContainer("restored")).receive())
+                    .containsExactly(
+                            "t/ahead: from 4",
+                            "t/behind: from 1",
+                            "t/ahead: REMOVED 8 HISTORY_DIVERGED",
+                            "t/behind: REMOVED 1 HISTORY_DIVERGED",
+                            "t/discarded: REMOVED 1 HISTORY_DIVERGED",
+                            "t/behind: 1 b");
+        });
+    }
+
+    @Test
+    void scopeLimitsThePrefixTheMatchesAndThePosition() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            createWithText(cluster, container, "kafka/1", "a");
+            Writer internal = createWithText(cluster, container, NameScope.INTERNAL_PREFIX + "1", "b");
+            Container restricted = container.withScope(new NameScope(List.of("kafka"), false));
+
+            cluster.assertFailure(ErrorCode.ACCESS_DENIED, new Consumer(cluster, "k").connect(restricted).failure);
+            var consumer = new Consumer(cluster, "kafka").connect(restricted);
+            assertThat(consumer.receive()).containsExactly("kafka/1: from 0", "kafka/1: 0 a");
+            createWithText(cluster, container, NameScope.INTERNAL_PREFIX + "2", "c");
+            assertThat(consumer.receive()).isEmpty();
+            consumer.disconnect();
+            consumer.offsets.put(internal.segmentId(), 0L);
+            cluster.assertFailure(ErrorCode.ACCESS_DENIED, consumer.connect(restricted).failure);
+        });
+    }
+
+    @Test
+    void refusesAPositionThatDoesNotFit() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            long segmentId = createWithText(cluster, container, "t/1", "abc").segmentId();
+            record Case(String prefix, long segmentId, long offset, ErrorCode expectedCode) {}
+
+            for (Case invalid : List.of(
+                    new Case("t/", segmentId, 4, ErrorCode.OFFSET_OUT_OF_RANGE),
+                    new Case("t/", segmentId, -1, ErrorCode.INVALID_ARGUMENT),
+                    new Case("t/", segmentId + 1, 0, ErrorCode.INVALID_ARGUMENT),
+                    new Case("u/", segmentId, 0, ErrorCode.INVALID_ARGUMENT))) {
+                var consumer = new Consumer(cluster, invalid.prefix());
+                consumer.offsets.put(invalid.segmentId(), invalid.offset());
+                cluster.assertFailure(invalid.expectedCode(), consumer.connect(container).failure);
+            }
+        });
+    }
+
+    @Test
+    void stateIsChargedAndSmall() {
+        int segmentCount = 4000;
+        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+            Container container = cluster.openContainer("a");
+            IntStream.range(0, segmentCount)
+                    .mapToObj(index -> container.createSegment("t/" + index, RetentionPolicy.KEEP_ALL, 0))
+                    .toList()
+                    .forEach(cluster::await);
+            var admitted = new Consumer(cluster, "t/").connect(container);
+            var refused = new Consumer(cluster, "t/");
+            refused.maxStateBytes = 20L * segmentCount;
+
+            assertThat(admitted.receive()).hasSize(segmentCount);
+            assertThat(admitted.stateBytes).isBetween(24L * segmentCount, 56L * segmentCount);
+            cluster.assertFailure(ErrorCode.OVERLOADED, refused.connect(container).failure);
+        });
+    }
+}
