@@ -1,5 +1,8 @@
 package io.epochstore.harness.load;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import java.util.Map;
 import io.epochstore.harness.workload.Seeds;
 import io.epochstore.harness.workload.SegmentPlan;
 import io.epochstore.harness.workload.Shard;
@@ -29,6 +32,9 @@ final class AppendSchedule {
     private final int[] segmentIndexes;
     private final WeightedSampler sizeSampler;
 
+    /** By shift count. Creating one takes time in proportion to all segments, for which a sender must not stop. */
+    private final Map<Long, CompletableFuture<WeightedSampler>> segmentSamplers = new HashMap<>();
+
     AppendSchedule(Workload workload, SegmentPlan plan, Shard shard) {
         this.workload = workload;
         this.plan = plan;
@@ -38,6 +44,7 @@ final class AppendSchedule {
         sizeSampler = new WeightedSampler(workload.appendSizes().stream()
                 .mapToDouble(Workload.AppendSize::weight)
                 .toArray());
+        var _ = getSegmentSampler(0);
     }
 
     /** Generates the appends in {@code [startSeconds, endSeconds)}, counted from the end of warmup. */
@@ -45,13 +52,13 @@ final class AppendSchedule {
         RandomGenerator random =
                 Seeds.createRandom(workload.seed(), "appends of " + shard.index() + " from " + startSeconds);
         long shiftCount = 0;
-        WeightedSampler segmentSampler = createSegmentSampler(shiftCount);
+        WeightedSampler segmentSampler = getSegmentSampler(shiftCount);
         double sentBytes = 0; // Counted from the start of the step; a large append carries over into later steps.
         for (long step = 0; startSeconds + step * STEP_SECONDS < endSeconds; step++) {
             double stepStart = startSeconds + step * STEP_SECONDS;
             if (plan.countShifts(stepStart) != shiftCount) {
                 shiftCount = plan.countShifts(stepStart);
-                segmentSampler = createSegmentSampler(shiftCount);
+                segmentSampler = getSegmentSampler(shiftCount);
             }
             double bytesPerSecond = workload.computeBytesPerSecond(stepStart) * segmentSampler.getTotalWeight();
             double stepBytes = bytesPerSecond * Math.min(STEP_SECONDS, endSeconds - stepStart);
@@ -67,6 +74,20 @@ final class AppendSchedule {
             }
             sentBytes -= stepBytes;
         }
+    }
+
+    /** Starts to create the sampler of the next shift. */
+    private WeightedSampler getSegmentSampler(long shiftCount) {
+        segmentSamplers.keySet().removeIf(count -> count < shiftCount);
+        if (workload.hotSetShiftSeconds() > 0) {
+            var _ = prepareSegmentSampler(shiftCount + 1);
+        }
+        return prepareSegmentSampler(shiftCount).join();
+    }
+
+    private CompletableFuture<WeightedSampler> prepareSegmentSampler(long shiftCount) {
+        return segmentSamplers.computeIfAbsent(
+                shiftCount, _ -> CompletableFuture.supplyAsync(() -> createSegmentSampler(shiftCount)));
     }
 
     private WeightedSampler createSegmentSampler(long shiftCount) {

@@ -1,5 +1,6 @@
 package io.epochstore.harness.load;
 
+import java.util.stream.IntStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
@@ -35,10 +36,15 @@ final class AppendSenders implements AutoCloseable {
     private final LoadContext context;
     private final int senderCount;
     private final List<EpochstoreClient> clients;
+    private final List<AppendSchedule> schedules;
 
     AppendSenders(LoadContext context, ClientConfig config) {
         this.context = context;
         senderCount = countSenders(context);
+        schedules = IntStream.range(0, senderCount)
+                .mapToObj(index -> new AppendSchedule(
+                        context.workload(), context.plan(), context.shard().split(index, senderCount)))
+                .toList();
         int clientCount = Math.max(
                 senderCount,
                 Math.ceilDiv(context.workload().clients(), context.shard().count()));
@@ -95,8 +101,7 @@ final class AppendSenders implements AutoCloseable {
             throws InterruptedException {
         Histogram lagMicros = new Histogram(2);
         RandomGenerator random = context.createRandom("writer choice " + senderIndex);
-        AppendSchedule schedule = new AppendSchedule(
-                context.workload(), context.plan(), context.shard().split(senderIndex, senderCount));
+        AppendSchedule schedule = schedules.get(senderIndex);
         schedule.generateAppends(startSeconds, startSeconds + interval.toSeconds(), (seconds, segmentIndex, length) -> {
             long scheduledMicros = interval.resolveTime(seconds - startSeconds);
             long nowMicros = RunClock.readMicros();

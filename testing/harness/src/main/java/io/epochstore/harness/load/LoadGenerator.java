@@ -2,6 +2,7 @@ package io.epochstore.harness.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.harness.task.TaskGroup;
 import io.epochstore.harness.task.Tasks;
@@ -38,6 +39,7 @@ public final class LoadGenerator implements AutoCloseable {
 
     private final LoadContext context;
     private final Workload workload;
+    private final ClusterEndpoint endpoint;
     private final AppendSenders senders;
     private final WriterClients writerClients;
     private final TailReaders tailReaders;
@@ -59,7 +61,13 @@ public final class LoadGenerator implements AutoCloseable {
                 "%s shards exceed %s segments",
                 shard.count(),
                 workload.segments());
+        checkArgument(
+                workload.prefixConsumers() == 0 || workload.prefixGroups() % shard.count() == 0,
+                "prefixGroups is %s, but must be a multiple of the %s shards",
+                workload.prefixGroups(),
+                shard.count());
         Violations violations = new Violations();
+        this.endpoint = endpoint;
         this.workload = workload;
         context = new LoadContext(
                 workload,
@@ -88,6 +96,11 @@ public final class LoadGenerator implements AutoCloseable {
 
     /** Creates the shard's segments, and opens their writers and subscriptions. */
     public void prepare() throws InterruptedException, ExecutionException {
+        for (int count = 0; count < workload.prefixConsumers(); count++) {
+            tailReaders.addPrefixConsumer(
+                    EpochstoreClient.connect(createClientConfig(workload, endpoint)),
+                    context.plan().listPrefixes(context.shard()));
+        }
         segments.openSegments();
     }
 

@@ -71,9 +71,7 @@ final class SegmentSet {
         traces.add(trace);
         LoadSegment segment = new LoadSegment(context, client, writerClients, index, trace);
         segment.addWriters(listWriterNumbers(index));
-        if (context.plan().getRole(index).tailed()) {
-            tailReaders.followSegment(segment);
-        }
+        tailReaders.followSegment(segment, context.plan().getRole(index).tailed());
         segments.set(index, segment);
     }
 

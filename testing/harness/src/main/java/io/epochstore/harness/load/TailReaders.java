@@ -1,5 +1,7 @@
 package io.epochstore.harness.load;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.Subscription;
 import io.epochstore.client.SubscriptionListener;
 import io.epochstore.harness.task.TaskGroup;
@@ -7,7 +9,6 @@ import io.epochstore.harness.task.Tasks;
 import io.epochstore.harness.trace.RunClock;
 import io.epochstore.harness.trace.TailTrace;
 import io.epochstore.harness.trace.Violations;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +20,10 @@ import java.util.concurrent.atomic.LongAccumulator;
 
 /** Follows segments by subscription. Bytes are compared off the client's callback thread. Thread-safe. */
 final class TailReaders implements AutoCloseable {
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
-
     private final Violations violations;
     private final TaskGroup tasks;
+    private final DeliveryChecker checker;
+    private final List<PrefixConsumer> prefixConsumers = new CopyOnWriteArrayList<>();
     private final Queue<TailTrace> tails = new ConcurrentLinkedQueue<>();
     private final LongAccumulator maxCatchUpMicros = new LongAccumulator(Math::max, 0);
 
@@ -32,13 +33,26 @@ final class TailReaders implements AutoCloseable {
     TailReaders(Violations violations) {
         this.violations = violations;
         tasks = new TaskGroup(violations::addFailure);
-        tasks.startTask("tail comparison", this::checkDeliveries);
+        checker = new DeliveryChecker(tasks);
     }
 
-    void followSegment(LoadSegment segment) {
-        TailTrace tail = new TailTrace(segment.getTrace(), violations);
-        tails.add(tail);
-        tasks.startTask("subscription", () -> runSubscription(segment, tail));
+    /** Takes ownership of {@code client}, and blocks until it follows {@code prefixes}. Must precede {@link #followSegment}. */
+    void addPrefixConsumer(EpochstoreClient client, List<String> prefixes)
+            throws InterruptedException, ExecutionException {
+        var consumer = new PrefixConsumer(client, checker, tasks);
+        prefixConsumers.add(consumer);
+        for (String prefix : prefixes) {
+            consumer.followPrefix(prefix, () -> nextRestart);
+        }
+    }
+
+    /** Makes the prefix consumers expect {@code segment}, and gives it a subscription of its own if {@code tailed}. */
+    void followSegment(LoadSegment segment, boolean tailed) {
+        prefixConsumers.forEach(consumer -> consumer.addSegment(segment, addTail(segment)));
+        if (tailed) {
+            TailTrace tail = addTail(segment);
+            tasks.startTask("subscription", () -> runSubscription(segment, tail));
+        }
     }
 
     /** Closes all subscriptions until {@code resumeMicros}. Blocks until each has the bytes acknowledged before then. */
@@ -69,6 +83,7 @@ final class TailReaders implements AutoCloseable {
     @Override
     public void close() {
         tasks.close();
+        prefixConsumers.forEach(PrefixConsumer::close);
     }
 
     private synchronized void closeSubscriptions(long resumeMicros) {
@@ -77,18 +92,17 @@ final class TailReaders implements AutoCloseable {
         restart.complete(resumeMicros);
     }
 
-    private void checkDeliveries() throws InterruptedException {
-        while (true) {
-            Thread.sleep(CHECK_INTERVAL);
-            tails.forEach(TailTrace::checkDeliveries);
-        }
+    private TailTrace addTail(LoadSegment segment) {
+        var tail = new TailTrace(segment.getTrace(), violations);
+        tails.add(tail);
+        return tail;
     }
 
     /** Subscribes until the segment ends, and again after a restart or a truncation that overtakes the subscription. */
     private void runSubscription(LoadSegment segment, TailTrace tail) throws InterruptedException, ExecutionException {
         long segmentId = segment.getTrace().getSegment().id();
         SubscriptionListener listener =
-                (offset, data) -> tail.recordDelivery(offset, data.asReadOnlyByteBuffer(), RunClock.readMicros());
+                (offset, data) -> checker.recordDelivery(tail, offset, data);
         while (true) {
             CompletableFuture<Long> restart = nextRestart;
             try (Subscription subscription = segment.getClient().subscribe(segmentId, tail.getNextOffset(), listener)) {

@@ -1,5 +1,6 @@
 package io.epochstore.harness.trace;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -27,11 +28,12 @@ public final class TailTrace {
 
     private final SegmentTrace segmentTrace;
     private final Violations violations;
-    private final Deque<Delivery> uncheckedDeliveries = new ArrayDeque<>();
+    private final Deque<Delivery> uncheckedDeliveries = new ArrayDeque<>(1);
     /** Pairs of an end offset and the time at which the subscriber reached it. */
     private final ImmutableLongArray.Builder progress = ImmutableLongArray.builder();
 
     private long nextOffset;
+    private boolean isCheckScheduled;
 
     public TailTrace(SegmentTrace segmentTrace, Violations violations) {
         this.segmentTrace = segmentTrace;
@@ -47,8 +49,9 @@ public final class TailTrace {
         return nextOffset;
     }
 
-    /** Records a delivery, and takes ownership of {@code data}. */
-    public synchronized void recordDelivery(long offset, ByteBuffer data, long timeMicros) {
+    /** Records a delivery, and takes ownership of {@code data}. Returns whether a {@link #checkDeliveries} has to be scheduled. */
+    @CanIgnoreReturnValue
+    public synchronized boolean recordDelivery(long offset, ByteBuffer data, long timeMicros) {
         if (offset != nextOffset) {
             violations.add(
                     ViolationKind.TAIL_DISCONTINUITY,
@@ -60,6 +63,9 @@ public final class TailTrace {
         nextOffset = offset + data.remaining();
         progress.add(nextOffset).add(timeMicros);
         uncheckedDeliveries.add(new Delivery(offset, data));
+        boolean wasScheduled = isCheckScheduled;
+        isCheckScheduled = true;
+        return !wasScheduled;
     }
 
     /** Records that the subscription continues at the segment's new {@code startOffset}. */
@@ -74,10 +80,15 @@ public final class TailTrace {
         segmentTrace.checkState(sealedState, sealedState, RunClock.readMicros());
     }
 
-    /** Compares the buffered deliveries whose appends have been acknowledged. */
-    public void checkDeliveries() {
+    /** Compares the buffered deliveries whose appends have been acknowledged. Returns whether others need a later call. */
+    @CanIgnoreReturnValue
+    public boolean checkDeliveries() {
         for (Delivery delivery = pollVerifiable(); delivery != null; delivery = pollVerifiable()) {
             segmentTrace.checkBytes(delivery.offset(), delivery.data());
+        }
+        synchronized (this) {
+            isCheckScheduled = !uncheckedDeliveries.isEmpty();
+            return isCheckScheduled;
         }
     }
 

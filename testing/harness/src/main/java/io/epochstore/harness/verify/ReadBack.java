@@ -1,5 +1,6 @@
 package io.epochstore.harness.verify;
 
+import java.util.concurrent.Semaphore;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.harness.task.Tasks;
 import io.epochstore.harness.trace.SegmentTrace;
@@ -14,7 +15,12 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Reads every retained append of a finished run, and samples the preloaded bytes. */
 public final class ReadBack {
-    private static final int CONCURRENT_SEGMENTS = 48;
+    private static final int MAX_CONCURRENT_SEGMENTS = 1024;
+
+    /** The most that the read of one segment buffers. */
+    private static final int READ_AHEAD_BYTES = 8 << 20;
+
+    private static final int MAX_BUFFERED_BYTES = 48 * READ_AHEAD_BYTES;
     private static final int SAMPLE_BYTES = 64 * 1024;
 
     private final EpochstoreClient client;
@@ -31,7 +37,10 @@ public final class ReadBack {
     /** Checks {@code segments}, and returns the size of the retained appends that it read. */
     public long checkSegments(List<SegmentTrace> segments) throws InterruptedException, ExecutionException {
         LongAdder readBytes = new LongAdder();
-        Tasks.runForEach(segments, CONCURRENT_SEGMENTS, trace -> {
+        var bufferBytes = new Semaphore(MAX_BUFFERED_BYTES, /* fair= */ true);
+        Tasks.runForEach(segments, MAX_CONCURRENT_SEGMENTS, trace -> {
+            int reservedBytes = (int) Math.min(READ_AHEAD_BYTES, trace.getVerifiableLength());
+            bufferBytes.acquire(reservedBytes);
             try {
                 if (trace.isDeletionRequested()) {
                     checkDeletedSegment(trace.getSegment());
@@ -40,6 +49,8 @@ public final class ReadBack {
                 }
             } catch (ExecutionException e) {
                 violations.addFailure("read-back of " + trace.getSegment(), e);
+            } finally {
+                bufferBytes.release(reservedBytes);
             }
             trace.checkCompleteness();
         });

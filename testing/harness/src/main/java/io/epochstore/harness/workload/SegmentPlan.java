@@ -3,6 +3,7 @@ package io.epochstore.harness.workload;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.base.Strings;
 import io.epochstore.protocol.Routing;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +13,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -42,6 +42,7 @@ public final class SegmentPlan {
     private final Workload workload;
     private final List<String> names;
     private final Role[] roles;
+    private final double[] weightsByRank;
     private final List<Integer> initialIndexByRank;
     private final Collection<List<Integer>> ranksByRole;
 
@@ -49,13 +50,16 @@ public final class SegmentPlan {
         this.workload = workload;
         int count = workload.segments();
         names = IntStream.range(0, count)
-                .mapToObj(index -> String.format(Locale.ROOT, "%s%06d", NAME_PREFIX, index))
+                .mapToObj(index -> getPrefix(index % workload.prefixGroups()) + Strings.padStart(Integer.toString(index), 6, '0'))
                 .toList();
         BitSet exempt = selectExemptSegments(workload, names);
         initialIndexByRank = IntStream.range(0, count)
                 .boxed()
                 .sorted(Comparator.comparing(exempt::get))
                 .toList();
+        weightsByRank = IntStream.range(0, count)
+                .mapToDouble(rank -> Math.pow(rank + 1, -workload.zipfExponent()))
+                .toArray();
         roles = new Role[count];
         for (int rank = 0; rank < count; rank++) {
             int index = initialIndexByRank.get(rank);
@@ -73,6 +77,14 @@ public final class SegmentPlan {
     /** Returns the names of the initial segments, by index. */
     public List<String> getNames() {
         return names;
+    }
+
+    /** Returns the prefixes of exactly the segments of {@code shard}, whose count must divide {@code prefixGroups}. */
+    public List<String> listPrefixes(Shard shard) {
+        return IntStream.range(0, workload.prefixGroups())
+                .filter(shard::contains)
+                .mapToObj(this::getPrefix)
+                .toList();
     }
 
     public Role getRole(int index) {
@@ -94,9 +106,7 @@ public final class SegmentPlan {
     /** Returns each segment's share of the appends after {@code shiftCount} shifts. The shares sum to 1. */
     public double[] computeShares(long shiftCount) {
         RandomGenerator random = Seeds.createRandom(workload.seed(), "shift " + shiftCount);
-        double totalWeight = IntStream.range(0, roles.length)
-                .mapToDouble(this::computeWeight)
-                .sum();
+        double totalWeight = Arrays.stream(weightsByRank).sum();
         double[] shares = new double[roles.length];
         for (List<Integer> ranks : ranksByRole) {
             List<Integer> newRanks = new ArrayList<>(ranks);
@@ -105,7 +115,7 @@ public final class SegmentPlan {
             }
             for (int position = 0; position < ranks.size(); position++) {
                 shares[initialIndexByRank.get(ranks.get(position))] =
-                        computeWeight(newRanks.get(position)) / totalWeight;
+                        weightsByRank[newRanks.get(position)] / totalWeight;
             }
         }
         return shares;
@@ -141,8 +151,8 @@ public final class SegmentPlan {
                 .orElseThrow();
     }
 
-    private double computeWeight(int rank) {
-        return Math.pow(rank + 1, -workload.zipfExponent());
+    private String getPrefix(int group) {
+        return workload.prefixGroups() == 1 ? NAME_PREFIX : NAME_PREFIX + group + "/";
     }
 
     private static boolean isRankSelected(int rank, double fraction, double phase) {

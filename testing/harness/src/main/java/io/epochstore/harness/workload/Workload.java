@@ -29,6 +29,8 @@ public record Workload(
         double hotSetShiftSeconds,
         List<Burst> bursts,
         double tailReadFraction,
+        int prefixConsumers,
+        int prefixGroups,
         int catchUpReaders,
         double catchUpLagSeconds,
         double catchUpLimitMBps,
@@ -88,6 +90,9 @@ public record Workload(
         checkRange("zipfExponent", zipfExponent, 0, 10);
         checkNonNegative("hotSetShiftSeconds", hotSetShiftSeconds);
         checkFraction("tailReadFraction", tailReadFraction);
+        checkRange("prefixConsumers", prefixConsumers, 0, 100);
+        checkRange("prefixGroups", prefixGroups, 0, 1024);
+        prefixGroups = Math.max(1, prefixGroups);
         checkRange("catchUpReaders", catchUpReaders, 0, 100_000);
         checkNonNegative("catchUpLagSeconds", catchUpLagSeconds);
         checkNonNegative("catchUpLimitMBps", catchUpLimitMBps);
