@@ -3,10 +3,6 @@ package io.epochstore.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import java.io.UncheckedIOException;
-import io.epochstore.client.PrefixPosition;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
@@ -15,6 +11,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
 import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.client.PrefixPosition;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ByteRange;
@@ -31,6 +28,7 @@ import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.SequenceInputStream;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -40,7 +38,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -228,7 +228,8 @@ class CommandEndToEndTest {
 
     private static Map<Long, Long> readOffsets(Path positionFile) {
         try {
-            return PrefixPosition.fromByteArray(Files.readAllBytes(positionFile)).getOffsets();
+            return PrefixPosition.fromByteArray(Files.readAllBytes(positionFile))
+                    .getOffsets();
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -41,7 +41,8 @@ final class ContainerCursors {
         fields = position.toBuilder().clearIdDeltas().clearOffsetCodes();
         encoded = position;
         forEachSegment(
-                position, (id, offset, sealed) -> cursors.put(id, new Cursor(new PrefixSegment(id, ""), offset, sealed)));
+                position,
+                (id, offset, isSealed) -> cursors.put(id, new Cursor(new PrefixSegment(id, ""), offset, isSealed)));
     }
 
     /** Visits the segments of {@code position} by ascending id. */
@@ -50,7 +51,8 @@ final class ContainerCursors {
         for (int index = 0; index < position.getIdDeltasCount(); index++) {
             serial += position.getIdDeltas(index);
             long code = position.getOffsetCodes(index);
-            visitor.visitSegment((serial << CONTAINER_ID_BITS) | position.getContainerId(), code >>> 1, (code & 1) != 0);
+            visitor.visitSegment(
+                    (serial << CONTAINER_ID_BITS) | position.getContainerId(), code >>> 1, (code & 1) != 0);
         }
     }
 

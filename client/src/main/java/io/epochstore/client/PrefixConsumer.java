@@ -66,7 +66,8 @@ final class PrefixConsumer implements PrefixSubscription {
         if (position.getContainerCount() != routes.getContainerCount()) {
             throw new RequestRefusedException(
                     ErrorReason.INVALID_ARGUMENT,
-                    "%s is not of this cluster, which has %s containers".formatted(position, routes.getContainerCount()));
+                    "%s is not of this cluster, which has %s containers"
+                            .formatted(position, routes.getContainerCount()));
         }
         var consumer = new PrefixConsumer(subscriptions, routes, position, listener, executor);
         consumer.loop.executeInBackground(() -> consumer.streams.forEach(subscriptions::startSubscription));
@@ -161,8 +162,8 @@ final class PrefixConsumer implements PrefixSubscription {
     private <T> CompletableFuture<T> publishFuture(CompletableFuture<T> source) {
         CompletableFuture<T> published =
                 onCallbackThread ? new CallbackFuture<>(loop.getCallbacks()) : new CompletableFuture<>();
-        var unused = source.handle(
-                (value, failure) -> failure == null ? published.complete(value) : published.completeExceptionally(failure));
+        var unused = source.handle((value, failure) ->
+                failure == null ? published.complete(value) : published.completeExceptionally(failure));
         return published;
     }
 }

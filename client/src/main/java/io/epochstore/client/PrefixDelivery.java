@@ -76,7 +76,9 @@ final class PrefixDelivery {
             int length = response.getLengths(index);
             checkOffset(cursor, response.getOffsets(index));
             listener.onData(
-                    cursor.segment, cursor.offset, response.getPayload().substring(payloadIndex, payloadIndex + length));
+                    cursor.segment,
+                    cursor.offset,
+                    response.getPayload().substring(payloadIndex, payloadIndex + length));
             cursors.setOffset(cursor, cursor.offset + length, /* sealed= */ false);
             payloadIndex += length;
         }

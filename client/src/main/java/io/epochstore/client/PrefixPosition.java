@@ -107,7 +107,7 @@ public final class PrefixPosition {
         Map<Long, Long> offsets = new LinkedHashMap<>();
         getContainers()
                 .forEach(container ->
-                        ContainerCursors.forEachSegment(container, (id, offset, sealed) -> offsets.put(id, offset)));
+                        ContainerCursors.forEachSegment(container, (id, offset, isSealed) -> offsets.put(id, offset)));
         return offsets;
     }
 

@@ -2,11 +2,11 @@ package io.epochstore.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.client.frame.PayloadParts;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Receipts;
 import io.epochstore.protocol.ResponseChecksum;
+import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.PrefixRequest;
 import io.epochstore.protocol.v1.PrefixResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
@@ -92,7 +92,7 @@ final class PrefixStream extends RoutedOperation {
             call = started;
             started.requestAllResponses();
             PrefixRequest.Builder request = PrefixRequest.newBuilder();
-            ContainerCursors.forEachSegment(position, (segmentId, offset, sealed) -> {
+            ContainerCursors.forEachSegment(position, (segmentId, offset, isSealed) -> {
                 if (request.addSegmentIds(segmentId).addOffsets(offset).getOffsetsCount()
                         == ProtocolLimits.MAX_BATCH_ITEMS) {
                     started.send(request.build());
@@ -165,7 +165,8 @@ final class PrefixStream extends RoutedOperation {
                     && response.getLengthsCount() == rangeCount
                     && (!response.hasReceipt() || Receipts.isIntact(response.getReceipt()))
                     && response.getCrc32C()
-                            == PayloadParts.finishChecksum(ResponseChecksum.startPrefix(response), response.getPayload());
+                            == PayloadParts.finishChecksum(
+                                    ResponseChecksum.startPrefix(response), response.getPayload());
         }
     }
 }

@@ -1,8 +1,8 @@
 package io.epochstore.protocol;
 
-import io.epochstore.protocol.v1.PrefixResponseOrBuilder;
-import io.epochstore.protocol.v1.PrefixEvent;
 import io.epochstore.protocol.v1.PrefixDiscovery;
+import io.epochstore.protocol.v1.PrefixEvent;
+import io.epochstore.protocol.v1.PrefixResponseOrBuilder;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SubscriptionEvent;
 import io.netty.buffer.ByteBuf;
@@ -51,7 +51,8 @@ public final class ResponseChecksum {
         }
         for (PrefixEvent event : response.getEventsList()) {
             result.addNumber(event.getKindValue());
-            result.addEvent(event.getSegmentId(), event.getOffset(), event.getError().getReasonValue());
+            result.addEvent(
+                    event.getSegmentId(), event.getOffset(), event.getError().getReasonValue());
         }
         return result;
     }

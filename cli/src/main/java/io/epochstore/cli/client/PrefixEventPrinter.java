@@ -2,10 +2,10 @@ package io.epochstore.cli.client;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstore.cli.output.StandardOutput;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
+import io.epochstore.cli.output.StandardOutput;
 import io.epochstore.client.DeliveryError;
 import io.epochstore.client.PrefixListener;
 import io.epochstore.client.PrefixSegment;

@@ -36,7 +36,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code segment} subcommands. */
-@Command(name = "segment", description = "Create, write, read and delete segments.", subcommands = {ChunksCommand.class, SubscribeCommand.class})
+@Command(
+        name = "segment",
+        description = "Create, write, read and delete segments.",
+        subcommands = {ChunksCommand.class, SubscribeCommand.class})
 public final class SegmentCommands {
     @Spec
     private CommandSpec command;

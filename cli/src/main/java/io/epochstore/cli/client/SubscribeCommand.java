@@ -125,7 +125,8 @@ final class SubscribeCommand implements Callable<Integer> {
         }
         PrefixPosition stored = PrefixPosition.fromByteArray(Files.readAllBytes(positionFile));
         checkArgument(
-                stored.getNamePrefix().equals(prefix) && stored.getContainerIds().equals(initial.getContainerIds()),
+                stored.getNamePrefix().equals(prefix)
+                        && stored.getContainerIds().equals(initial.getContainerIds()),
                 "%s has %s, which does not match --prefix '%s' and --share %s",
                 positionFile,
                 stored,

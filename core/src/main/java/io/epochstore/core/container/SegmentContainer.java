@@ -1,8 +1,5 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.api.PrefixListener;
-import io.epochstore.core.api.PrefixStart;
-import io.epochstore.core.api.PrefixSession;
 import com.google.common.math.LongMath;
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.AppendResults;
@@ -21,6 +18,9 @@ import io.epochstore.core.api.OffsetRange;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.PinStore;
+import io.epochstore.core.api.PrefixListener;
+import io.epochstore.core.api.PrefixSession;
+import io.epochstore.core.api.PrefixStart;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.RuleStore;

@@ -102,7 +102,10 @@ class PrefixTest {
             for (int index = 0, start = 0; index < batch.lengths().length(); index++) {
                 int length = batch.lengths().get(index);
                 long offset = batch.offsets().get(index);
-                record(batch.segmentIds().get(index), offset + length, offset + " " + payload.substring(start, start + length));
+                record(
+                        batch.segmentIds().get(index),
+                        offset + length,
+                        offset + " " + payload.substring(start, start + length));
                 start += length;
             }
             for (PrefixBatch.Event event : batch.events()) {

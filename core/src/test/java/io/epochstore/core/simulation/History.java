@@ -1,11 +1,11 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.core.api.PrefixBatch;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.PrefixBatch;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.WriterKey;

@@ -160,8 +160,7 @@ final class PrefixClient {
             for (PrefixBatch.Discovery discovery : batch.discoveries()) {
                 offsets.put(discovery.segmentId(), discovery.offset());
                 run.history()
-                        .addEvent(new History.PrefixDiscovered(
-                                discovery.segmentId(), discovery, prefix, isResumed));
+                        .addEvent(new History.PrefixDiscovered(discovery.segmentId(), discovery, prefix, isResumed));
             }
             discoveryMark = batch.discoveryMark() == 0 ? discoveryMark : batch.discoveryMark();
             ByteBuf payload = Unpooled.wrappedBuffer(
@@ -171,14 +170,17 @@ final class PrefixClient {
                 long offset = batch.offsets().get(index);
                 int length = batch.lengths().get(index);
                 offsets.put(segmentId, offset + length);
-                run.history().addEvent(new Delivered(segmentId, offset, ByteBufUtil.getBytes(payload.readSlice(length))));
+                run.history()
+                        .addEvent(new Delivered(segmentId, offset, ByteBufUtil.getBytes(payload.readSlice(length))));
                 run.history().addEvent(new PrefixReceived(segmentId, offset, length));
             }
             batch.events().forEach(this::applyEvent);
         }
 
         private void applyEvent(PrefixBatch.Event event) {
-            run.history().addEvent(new History.PrefixReported(event.segmentId(), event, run.history().advanceTick()));
+            run.history()
+                    .addEvent(new History.PrefixReported(
+                            event.segmentId(), event, run.history().advanceTick()));
             run.history().countIf(event.kind() == PrefixBatch.Kind.SKIPPED, RarePath.PREFIX_BYTES_SKIPPED);
             switch (event.kind()) {
                 case REMOVED -> offsets.remove(event.segmentId());

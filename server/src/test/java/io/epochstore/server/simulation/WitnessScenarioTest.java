@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstore.client.PrefixSubscription;
-import io.epochstore.client.PrefixSegment;
-import io.epochstore.client.PrefixPosition;
-import io.epochstore.client.PrefixListener;
-import io.epochstore.client.DeliveryError;
 import com.google.protobuf.ByteString;
+import io.epochstore.client.DeliveryError;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.PrefixListener;
+import io.epochstore.client.PrefixPosition;
+import io.epochstore.client.PrefixSegment;
+import io.epochstore.client.PrefixSubscription;
 import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.client.Subscription;

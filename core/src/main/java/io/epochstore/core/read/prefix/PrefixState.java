@@ -1,6 +1,5 @@
 package io.epochstore.core.read.prefix;
 
-import io.netty.buffer.ByteBuf;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.NameScope;
@@ -10,6 +9,7 @@ import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.Lineage;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Queue;
 

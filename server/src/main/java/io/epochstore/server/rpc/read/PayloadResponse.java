@@ -1,10 +1,10 @@
 package io.epochstore.server.rpc.read;
 
-import io.epochstore.protocol.v1.PrefixResponse;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
 import io.epochstore.protocol.ResponseChecksum;
+import io.epochstore.protocol.v1.PrefixResponse;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.Receipt;
 import io.epochstore.protocol.v1.SubscribeResponse;

@@ -1,13 +1,13 @@
 package io.epochstore.harness.load;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import java.util.Map;
 import io.epochstore.harness.workload.Seeds;
 import io.epochstore.harness.workload.SegmentPlan;
 import io.epochstore.harness.workload.Shard;
 import io.epochstore.harness.workload.Workload;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 

@@ -1,6 +1,5 @@
 package io.epochstore.harness.load;
 
-import java.util.stream.IntStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
@@ -16,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 

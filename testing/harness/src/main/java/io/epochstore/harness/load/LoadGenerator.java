@@ -2,8 +2,8 @@ package io.epochstore.harness.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.ClientConfig;
+import io.epochstore.client.EpochstoreClient;
 import io.epochstore.harness.task.TaskGroup;
 import io.epochstore.harness.task.Tasks;
 import io.epochstore.harness.trace.Interval;

@@ -88,7 +88,8 @@ final class PrefixConsumer implements PrefixListener, AutoCloseable {
     private Follower getFollower(PrefixSegment segment) {
         Follower follower = followersById.get(segment.segmentId());
         if (follower == null) {
-            throw new IllegalStateException("received an event of " + segment + ", to which this shard does not append");
+            throw new IllegalStateException(
+                    "received an event of " + segment + ", to which this shard does not append");
         }
         return follower;
     }

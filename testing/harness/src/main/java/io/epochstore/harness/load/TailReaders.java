@@ -1,6 +1,5 @@
 package io.epochstore.harness.load;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.Subscription;
 import io.epochstore.client.SubscriptionListener;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.LongAccumulator;
 
@@ -101,8 +101,7 @@ final class TailReaders implements AutoCloseable {
     /** Subscribes until the segment ends, and again after a restart or a truncation that overtakes the subscription. */
     private void runSubscription(LoadSegment segment, TailTrace tail) throws InterruptedException, ExecutionException {
         long segmentId = segment.getTrace().getSegment().id();
-        SubscriptionListener listener =
-                (offset, data) -> checker.recordDelivery(tail, offset, data);
+        SubscriptionListener listener = (offset, data) -> checker.recordDelivery(tail, offset, data);
         while (true) {
             CompletableFuture<Long> restart = nextRestart;
             try (Subscription subscription = segment.getClient().subscribe(segmentId, tail.getNextOffset(), listener)) {

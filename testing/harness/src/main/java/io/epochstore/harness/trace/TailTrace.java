@@ -1,7 +1,7 @@
 package io.epochstore.harness.trace;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.common.primitives.ImmutableLongArray;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.DataInput;

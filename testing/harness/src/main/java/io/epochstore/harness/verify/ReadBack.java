@@ -1,6 +1,5 @@
 package io.epochstore.harness.verify;
 
-import java.util.concurrent.Semaphore;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.harness.task.Tasks;
 import io.epochstore.harness.trace.SegmentTrace;
@@ -11,6 +10,7 @@ import io.epochstore.protocol.v1.ErrorReason;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Reads every retained append of a finished run, and samples the preloaded bytes. */

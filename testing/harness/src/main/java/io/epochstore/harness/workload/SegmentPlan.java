@@ -50,7 +50,8 @@ public final class SegmentPlan {
         this.workload = workload;
         int count = workload.segments();
         names = IntStream.range(0, count)
-                .mapToObj(index -> getPrefix(index % workload.prefixGroups()) + Strings.padStart(Integer.toString(index), 6, '0'))
+                .mapToObj(index ->
+                        getPrefix(index % workload.prefixGroups()) + Strings.padStart(Integer.toString(index), 6, '0'))
                 .toList();
         BitSet exempt = selectExemptSegments(workload, names);
         initialIndexByRank = IntStream.range(0, count)
