@@ -3,9 +3,14 @@ package io.epochstore.kafka;
 import io.epochstore.kafka.api.BrokerContext;
 import io.epochstore.kafka.api.ErrorMapper;
 import io.epochstore.kafka.api.RequestDispatcher;
+import io.epochstore.kafka.group.GroupMonitor;
+import io.epochstore.kafka.group.GroupRegistry;
+import io.epochstore.kafka.group.TopicImageCache;
+import io.epochstore.kafka.partition.PartitionEnds;
 import io.epochstore.kafka.partition.Partitions;
 import io.epochstore.kafka.topic.ClusterMap;
 import io.epochstore.kafka.topic.ClusterSegments;
+import io.epochstore.kafka.topic.LocalContainers;
 import io.epochstore.kafka.topic.TopicCache;
 import io.epochstore.kafka.topic.TopicCatalog;
 import io.epochstore.kafka.wire.KafkaConnection;
@@ -16,10 +21,11 @@ import io.epochstore.server.listener.ExtensionProtocol;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.ChannelHandler;
 
-/** Wires the Kafka protocol into a node. It makes no request until a client does. */
+/** Wires the Kafka protocol into a node. */
 public final class KafkaProvider implements ExtensionProvider {
     // The caches' fractions of the heap.
     private static final int PARTITION_CACHE_DIVISOR = 32;
+    private static final int GROUP_CACHE_DIVISOR = 16;
     private static final int TOPIC_CACHE_DIVISOR = 128;
 
     @Override
@@ -30,13 +36,26 @@ public final class KafkaProvider implements ExtensionProvider {
         var segments =
                 new ClusterSegments(node.clusterId(), cluster, node.platform().peerChannels());
         var catalog = new TopicCatalog(segments, environment);
+        var containers = new LocalContainers(node.appends().router(), cluster);
+        PartitionEnds partitionEnds = PartitionEnds.create(segments);
+        var groups =
+                new GroupRegistry(containers::getContainerOfName, environment, node.heapBytes() / GROUP_CACHE_DIVISOR);
+        var groupMonitor = new GroupMonitor(
+                groups,
+                new GroupMonitor.ClusterReader(containers::listRunningContainers, catalog::findEntry, partitionEnds),
+                registry);
+        groupMonitor.start();
         var context = new BrokerContext(
                 node.clusterId(),
                 environment,
                 cluster,
                 catalog,
                 new TopicCache(catalog, environment, node.heapBytes() / TOPIC_CACHE_DIVISOR),
-                new Partitions(node.appends().router(), environment, node.heapBytes() / PARTITION_CACHE_DIVISOR),
+                containers,
+                new Partitions(containers, environment, node.heapBytes() / PARTITION_CACHE_DIVISOR),
+                partitionEnds,
+                groups,
+                new TopicImageCache(catalog, environment),
                 new ErrorMapper(registry));
         var services = new KafkaConnection.Services(
                 new RequestDispatcher(context, registry), environment.scheduler(), node.appends());
@@ -48,6 +67,7 @@ public final class KafkaProvider implements ExtensionProvider {
 
             @Override
             public void close() {
+                groupMonitor.close();
                 segments.close();
             }
         };

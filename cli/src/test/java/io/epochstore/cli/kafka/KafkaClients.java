@@ -3,6 +3,7 @@ package io.epochstore.cli.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,13 +12,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -49,6 +53,55 @@ record KafkaClients(String bootstrapServers, Map<String, Object> commonSettings)
         return consumer;
     }
 
+    /** Returns a consumer of the group that commits only on request, and starts at the beginning without a committed offset. */
+    KafkaConsumer<String, String> createMember(String groupId, String protocol, Map<String, Object> settings) {
+        Map<String, Object> merged = mergeSettings(Map.of(
+                "group.id",
+                groupId,
+                "group.protocol",
+                protocol,
+                "enable.auto.commit",
+                false,
+                "auto.offset.reset",
+                "earliest"));
+        if (protocol.equals("classic")) {
+            merged.put("heartbeat.interval.ms", 300);
+        }
+        merged.putAll(settings);
+        return new KafkaConsumer<>(merged, new StringDeserializer(), new StringDeserializer());
+    }
+
+    /** Stores {@code count} records in each partition. */
+    void produceRecords(List<TopicPartition> partitions, int count) throws Exception {
+        try (var producer = createProducer(Map.of())) {
+            List<Future<RecordMetadata>> results = partitions.stream()
+                    .flatMap(partition -> IntStream.range(0, count)
+                            .mapToObj(index -> producer.send(createRecord(partition, "v" + index))))
+                    .toList();
+            for (Future<RecordMetadata> result : results) {
+                result.get();
+            }
+        }
+    }
+
+    Map<TopicPartition, Long> readCommittedOffsets(String groupId) throws Exception {
+        try (Admin admin = createAdmin()) {
+            return Map.copyOf(Maps.transformValues(
+                    admin.listConsumerGroupOffsets(groupId)
+                            .partitionsToOffsetAndMetadata()
+                            .get(),
+                    OffsetAndMetadata::offset));
+        }
+    }
+
+    void commitOffset(String groupId, TopicPartition partition, long offset) throws Exception {
+        try (Admin admin = createAdmin()) {
+            admin.alterConsumerGroupOffsets(groupId, Map.of(partition, new OffsetAndMetadata(offset)))
+                    .all()
+                    .get();
+        }
+    }
+
     /** Creates a topic with a new name, and returns its partitions once each has a leader. */
     List<TopicPartition> createTopic(String namePrefix, int partitionCount, Map<String, String> config)
             throws Exception {
@@ -67,6 +120,19 @@ record KafkaClients(String bootstrapServers, Map<String, Object> commonSettings)
         return partitions;
     }
 
+    /** Deletes topics, and creates them again with one partition. */
+    void recreateTopics(List<String> names) throws Exception {
+        try (Admin admin = createAdmin()) {
+            admin.deleteTopics(names).all().get();
+            admin.createTopics(names.stream()
+                            .map(name -> new NewTopic(name, 1, (short) 1))
+                            .toList())
+                    .all()
+                    .get();
+        }
+    }
+
+    @CanIgnoreReturnValue
     static List<ConsumerRecord<String, String>> pollRecords(KafkaConsumer<String, String> consumer, int minCount) {
         List<ConsumerRecord<String, String>> records = new ArrayList<>();
         while (records.size() < minCount) {

@@ -148,7 +148,7 @@ class KafkaFailoverTest {
     }
 
     @Test
-    void retryIsRecognizedAfterLossOfAllNodesAndZooKeeper() throws Exception {
+    void retryIsRecognizedAndOffsetIsKeptAfterLossOfAllNodesAndZooKeeper() throws Exception {
         TopicPartition partition = clients.createTopic("restart", 1, Map.of()).getFirst();
         try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
             assertThat(connection.produceBatch(partition, createBatch(5, 0, 0, "a", "b")))
@@ -156,6 +156,8 @@ class KafkaFailoverTest {
             assertThat(connection.produceBatch(partition, createBatch(5, 0, 2, "c")))
                     .isEqualTo("2");
         }
+        clients.commitOffset("restart", partition, 2);
+
         cluster.killNodes();
         cluster.getZooKeeper().restartEmpty();
         cluster.startNodes();
@@ -164,6 +166,7 @@ class KafkaFailoverTest {
         assertThat(produceAtLeader(partition, createBatch(5, 0, 0, "a", "b"))).isEqualTo("0");
         assertThat(produceAtLeader(partition, createBatch(5, 0, 3, "d"))).isEqualTo("3");
         assertThat(produceAtLeader(partition, createBatch(6, 0, 1, "e"))).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        assertThat(clients.readCommittedOffsets("restart")).isEqualTo(Map.of(partition, 2L));
     }
 
     /** Follows a partition that is still moving. */

@@ -26,11 +26,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -43,10 +43,31 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -223,15 +244,79 @@ class KafkaNodeTest {
     }
 
     @Test
-    void refusesTransactionsAndConsumerGroupsAtOnce() throws Exception {
-        List<TopicPartition> partitions = clients.createTopic("refusals", 1, Map.of());
-        try (var producer = clients.createProducer(Map.of("transactional.id", "id"));
-                var consumer =
-                        clients.createConsumer(partitions, Map.of("group.id", "group", "enable.auto.commit", false))) {
+    void refusesTransactionsAtOnce() {
+        try (var producer = clients.createProducer(Map.of("transactional.id", "id"))) {
             assertThatThrownBy(producer::initTransactions).isInstanceOf(TransactionalIdAuthorizationException.class);
-            assertThatThrownBy(() -> consumer.committed(Set.copyOf(partitions)))
-                    .isInstanceOf(UnsupportedVersionException.class);
         }
+    }
+
+    /** Each version has its own fields, and a response with a field of another version could not be encoded. */
+    @Test
+    void answersEveryVersionOfEachGroupRequest() throws Exception {
+        TopicPartition partition = clients.createTopic("versions", 1, Map.of()).getFirst();
+        clients.commitOffset("versions", partition, 1);
+        try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
+            connection.sendBytes(connection.encodeRequest(new ApiVersionsRequestData(), (short) 0));
+            var versions =
+                    new ApiVersionsResponseData(connection.receiveResponse(ApiKeys.API_VERSIONS, (short) 0), (short) 0);
+            for (String groupId : List.of("versions", "unknown", "")) {
+                for (Function<Short, ApiMessage> createRequest : listGroupRequests(groupId, partition)) {
+                    ApiKeys api = ApiKeys.forId(createRequest.apply((short) 0).apiKey());
+                    for (short version = api.oldestVersion();
+                            version <= versions.apiKeys().find(api.id).maxVersion();
+                            version++) {
+                        connection.sendBytes(connection.encodeRequest(createRequest.apply(version), version));
+                        assertThat(AbstractResponse.parseResponse(
+                                                api, connection.receiveResponse(api, version), version)
+                                        .errorCounts())
+                                .as("version %d of %s for group '%s'", version, api, groupId)
+                                .doesNotContainKey(Errors.UNKNOWN_SERVER_ERROR);
+                    }
+                }
+            }
+        }
+    }
+
+    private static List<Function<Short, ApiMessage>> listGroupRequests(String groupId, TopicPartition partition) {
+        return List.of(
+                _ -> new JoinGroupRequestData()
+                        .setGroupId(groupId)
+                        .setMemberId("unknown")
+                        .setSessionTimeoutMs(10_000),
+                _ -> new SyncGroupRequestData().setGroupId(groupId),
+                _ -> new HeartbeatRequestData().setGroupId(groupId),
+                version -> version < 3
+                        ? new LeaveGroupRequestData().setGroupId(groupId).setMemberId("unknown")
+                        : new LeaveGroupRequestData()
+                                .setGroupId(groupId)
+                                .setMembers(List.of(new LeaveGroupRequestData.MemberIdentity())),
+                _ -> new ConsumerGroupHeartbeatRequestData()
+                        .setGroupId(groupId)
+                        .setMemberId("unknown")
+                        .setMemberEpoch(1),
+                _ -> new OffsetCommitRequestData()
+                        .setGroupId(groupId)
+                        .setGenerationIdOrMemberEpoch(1)
+                        .setTopics(List.of(new OffsetCommitRequestTopic()
+                                .setName(partition.topic())
+                                .setPartitions(List.of(
+                                        new OffsetCommitRequestPartition(),
+                                        new OffsetCommitRequestPartition().setPartitionIndex(9))))),
+                version -> OffsetFetchRequest.Builder.forTopicNames(
+                                new OffsetFetchRequestData()
+                                        .setGroups(List.of(new OffsetFetchRequestGroup()
+                                                .setGroupId(groupId)
+                                                .setTopics(List.of(new OffsetFetchRequestTopics()
+                                                        .setName(partition.topic())
+                                                        .setPartitionIndexes(List.of(0, 1)))))),
+                                false)
+                        .build((short) Math.max(1, version))
+                        .data(),
+                _ -> new ListGroupsRequestData(),
+                _ -> new DescribeGroupsRequestData().setGroups(List.of(groupId)),
+                _ -> new ConsumerGroupDescribeRequestData().setGroupIds(List.of(groupId)),
+                _ -> new OffsetDeleteRequestData().setGroupId(groupId),
+                _ -> new DeleteGroupsRequestData().setGroupsNames(List.of(groupId)));
     }
 
     /** A node that has run out of heap exits, which the end of the test class detects. */

@@ -20,19 +20,29 @@ import io.epochstore.server.security.TlsIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,7 +68,7 @@ class KafkaSecurityTest {
         Files.writeString(
                 credentials.getNodeConfigFile(), """
                 token-digest: [reader %s]
-                grant: [admin admin, gateway write, operator admin kafka/, writer write kafka/trucks, reader read kafka/trucks]
+                grant: [admin admin, gateway write, operator admin kafka/, writer write kafka/trucks, reader read kafka/trucks, reader read kafka/@reports-]
                 """.formatted(Hashing.sha256().hashString(TOKEN, UTF_8)));
         cluster = LocalCluster.start(ClusterSpec.of(directory, new StoreSpec.Emulated("none", false), 2, 4)
                 .withCredentials(Optional.of(credentials)));
@@ -115,6 +125,57 @@ class KafkaSecurityTest {
                 .containsExactly("value");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"classic", "consumer"})
+    void grantsDecideEachGroup(String protocol) throws Exception {
+        String ownGroup = "reports-" + protocol;
+        String otherGroup = "billing-" + protocol;
+        operator.commitOffset(otherGroup, granted, 5);
+        operator.commitOffset(ownGroup, secret, 6);
+        KafkaClients reader = createTokenClients("reader", TOKEN);
+        try (var member = reader.createMember(ownGroup, protocol, Map.of());
+                var intruder = reader.createMember(otherGroup, protocol, Map.of())) {
+            if (protocol.equals("classic")) {
+                member.subscribe(Pattern.compile(".*"));
+            } else {
+                member.subscribe(new SubscriptionPattern(".*"));
+            }
+            while (member.assignment().isEmpty()) {
+                member.poll(Duration.ofMillis(50));
+            }
+            assertThat(member.assignment()).containsExactly(granted);
+            member.commitSync(Map.of(granted, new OffsetAndMetadata(0)));
+            assertThatThrownBy(() -> member.commitSync(Map.of(secret, new OffsetAndMetadata(0))))
+                    .isInstanceOf(TopicAuthorizationException.class);
+
+            intruder.subscribe(List.of(granted.topic()));
+            assertThatThrownBy(() -> pollRecords(intruder, 1)).isInstanceOf(GroupAuthorizationException.class);
+        }
+        assertThat(reader.readCommittedOffsets(ownGroup)).isEqualTo(Map.of(granted, 0L));
+        try (Admin admin = reader.createAdmin()) {
+            assertThat(admin.listGroups().all().get())
+                    .extracting(GroupListing::groupId)
+                    .contains(ownGroup)
+                    .doesNotContain(otherGroup);
+            for (Future<?> result : List.of(
+                    admin.deleteConsumerGroups(List.of(ownGroup)).all(),
+                    admin.deleteConsumerGroupOffsets(ownGroup, Set.of(granted)).all(),
+                    admin.describeConsumerGroups(List.of(otherGroup)).all())) {
+                assertThatThrownBy(result::get).cause().isInstanceOf(GroupAuthorizationException.class);
+            }
+        }
+        // A client that skips FindCoordinator must be refused too.
+        SSLContext tls = createTlsContext("reader");
+        for (String address : cluster.getNodeAddresses()) {
+            try (var connection = RawKafkaConnection.connect(address, tls.getSocketFactory())) {
+                assertThat(connection.commitOffset(otherGroup, granted, 0))
+                        .isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED);
+            }
+        }
+        assertThat(operator.readCommittedOffsets(otherGroup)).isEqualTo(Map.of(granted, 5L));
+        assertThat(operator.readCommittedOffsets(ownGroup)).isEqualTo(Map.of(granted, 0L, secret, 6L));
+    }
+
     /** A node would act on a changed entry with its own rights, for example by deleting the topic. */
     @Test
     void writeRoleCannotChangeTheCatalog() throws Exception {
@@ -169,6 +230,24 @@ class KafkaSecurityTest {
         try (var consumer = operator.createConsumer(List.of(secret), Map.of())) {
             assertThat(consumer.endOffsets(List.of(secret))).containsValue(0L);
         }
+    }
+
+    private static SSLContext createTlsContext(String principal) throws Exception {
+        Path identity = credentials.issueIdentity(principal);
+        var factory = new DefaultSslEngineFactory();
+        Map<String, Object> settings = new HashMap<>(new ConfigDef()
+                .withClientSslSupport()
+                .parse(Map.of(
+                        "ssl.keystore.type",
+                        "PEM",
+                        "ssl.keystore.location",
+                        identity.toString(),
+                        "ssl.truststore.type",
+                        "PEM",
+                        "ssl.truststore.location",
+                        credentials.getAuthorityFile().toString())));
+        factory.configure(settings);
+        return factory.sslContext();
     }
 
     private static KafkaClients createCertificateClients(String principal) throws IOException {

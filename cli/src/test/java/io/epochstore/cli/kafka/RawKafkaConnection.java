@@ -10,9 +10,14 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import javax.net.SocketFactory;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -37,8 +42,12 @@ final class RawKafkaConnection implements AutoCloseable {
     }
 
     static RawKafkaConnection connect(String address) throws IOException {
+        return connect(address, SocketFactory.getDefault());
+    }
+
+    static RawKafkaConnection connect(String address, SocketFactory sockets) throws IOException {
         HostAndPort parsed = HostAndPort.fromString(address);
-        return new RawKafkaConnection(new Socket(parsed.getHost(), parsed.getPort()));
+        return new RawKafkaConnection(sockets.createSocket(parsed.getHost(), parsed.getPort()));
     }
 
     static RawKafkaConnection connectToLeader(KafkaClients clients, TopicPartition partition) throws IOException {
@@ -84,10 +93,7 @@ final class RawKafkaConnection implements AutoCloseable {
     }
 
     String receiveProduceResult() throws IOException {
-        var input = new DataInputStream(socket.getInputStream());
-        var reader = new ByteBufferAccessor(ByteBuffer.wrap(input.readNBytes(input.readInt())));
-        var _ = new ResponseHeaderData(reader, ApiKeys.PRODUCE.responseHeaderVersion(PRODUCE_VERSION));
-        var answer = new ProduceResponseData(reader, PRODUCE_VERSION)
+        var answer = new ProduceResponseData(receiveResponse(ApiKeys.PRODUCE, PRODUCE_VERSION), PRODUCE_VERSION)
                 .responses()
                 .iterator()
                 .next()
@@ -96,6 +102,34 @@ final class RawKafkaConnection implements AutoCloseable {
         return answer.errorCode() == 0
                 ? Long.toString(answer.baseOffset())
                 : Errors.forCode(answer.errorCode()).name();
+    }
+
+    /** Commits without being a member. */
+    Errors commitOffset(String groupId, TopicPartition partition, long offset) throws IOException {
+        short version = ApiKeys.OFFSET_COMMIT.oldestVersion();
+        sendBytes(encodeRequest(
+                new OffsetCommitRequestData()
+                        .setGroupId(groupId)
+                        .setTopics(List.of(new OffsetCommitRequestTopic()
+                                .setName(partition.topic())
+                                .setPartitions(List.of(new OffsetCommitRequestPartition()
+                                        .setPartitionIndex(partition.partition())
+                                        .setCommittedOffset(offset))))),
+                version));
+        return Errors.forCode(new OffsetCommitResponseData(receiveResponse(ApiKeys.OFFSET_COMMIT, version), version)
+                .topics()
+                .getFirst()
+                .partitions()
+                .getFirst()
+                .errorCode());
+    }
+
+    /** Returns the body of the next response. */
+    ByteBufferAccessor receiveResponse(ApiKeys api, short version) throws IOException {
+        var input = new DataInputStream(socket.getInputStream());
+        var reader = new ByteBufferAccessor(ByteBuffer.wrap(input.readNBytes(input.readInt())));
+        var _ = new ResponseHeaderData(reader, api.responseHeaderVersion(version));
+        return reader;
     }
 
     byte[] encodeRequest(ApiMessage body, short version) {

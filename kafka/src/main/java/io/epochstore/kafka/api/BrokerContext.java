@@ -1,9 +1,13 @@
 package io.epochstore.kafka.api;
 
+import io.epochstore.kafka.group.GroupRegistry;
+import io.epochstore.kafka.group.TopicImageCache;
 import io.epochstore.kafka.partition.Partition;
+import io.epochstore.kafka.partition.PartitionEnds;
 import io.epochstore.kafka.partition.PartitionReader;
 import io.epochstore.kafka.partition.Partitions;
 import io.epochstore.kafka.topic.ClusterMap;
+import io.epochstore.kafka.topic.LocalContainers;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicCache;
 import io.epochstore.kafka.topic.TopicCatalog;
@@ -31,10 +35,17 @@ public record BrokerContext(
         ClusterMap cluster,
         TopicCatalog catalog,
         TopicCache topics,
+        LocalContainers containers,
         Partitions partitions,
+        PartitionEnds partitionEnds,
+        GroupRegistry groups,
+        TopicImageCache topicImages,
         ErrorMapper errors) {
     /** Bounds the tasks of one request. */
-    private static final int MAX_CONCURRENT_ITEMS = 32;
+    static final int MAX_CONCURRENT_ITEMS = 32;
+
+    /** Most lookups in partitions only wait for a proof of ownership, which concurrent ones share. */
+    static final int MAX_CONCURRENT_LOOKUPS = 256;
 
     private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration MAX_TIMEOUT = Duration.ofMinutes(2);

@@ -1,7 +1,12 @@
 package io.epochstore.kafka.api;
 
+import io.epochstore.kafka.group.GroupNames;
+import io.epochstore.kafka.topic.ClusterMap;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.server.security.Permission;
+import java.util.Map;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -12,8 +17,9 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 
-/** Gives idempotent producers their ids, and refuses transactions and consumer groups. */
+/** Gives idempotent producers their ids, finds the coordinators of groups, and refuses transactions. */
 record CoordinatorHandler(BrokerContext context) {
+    private static final byte GROUP_KEY_TYPE = 0;
     private static final byte TRANSACTION_KEY_TYPE = 1;
 
     /** Of Kafka's errors, only this one makes every client fail at once instead of retrying. */
@@ -40,27 +46,44 @@ record CoordinatorHandler(BrokerContext context) {
 
     FindCoordinatorResponseData findCoordinator(Request request) {
         FindCoordinatorRequestData body = request.parseBody(FindCoordinatorRequestData::new);
-        ApiError error = context.errors()
-                .mapFailure(
-                        request,
-                        body.keyType() == TRANSACTION_KEY_TYPE
-                                ? newTransactionRefusal()
-                                : new UnsupportedVersionException(
-                                        "consumer groups are not supported; assign partitions, and set no group.id"));
-        var response = new FindCoordinatorResponseData();
-        if (request.getVersion() < FindCoordinatorRequest.MIN_BATCHED_VERSION) {
-            return response.setErrorCode(error.error().code())
+        Map<String, ClusterMap.Broker> brokers = context.cluster().listBrokers();
+        if (request.getVersion() >= FindCoordinatorRequest.MIN_BATCHED_VERSION) {
+            return new FindCoordinatorResponseData()
+                    .setCoordinators(body.coordinatorKeys().stream()
+                            .map(key -> findCoordinator(request, body.keyType(), key, brokers))
+                            .toList());
+        }
+        FindCoordinatorResponseData.Coordinator found = findCoordinator(request, body.keyType(), body.key(), brokers);
+        return new FindCoordinatorResponseData()
+                .setErrorCode(found.errorCode())
+                .setErrorMessage(found.errorMessage())
+                .setNodeId(found.nodeId())
+                .setHost(found.host())
+                .setPort(found.port());
+    }
+
+    /** A group's coordinator is the owner of its segment. */
+    private FindCoordinatorResponseData.Coordinator findCoordinator(
+            Request request, byte keyType, String key, Map<String, ClusterMap.Broker> brokers) {
+        FindCoordinatorResponseData.Coordinator answer = new FindCoordinatorResponseData.Coordinator().setKey(key);
+        try {
+            if (keyType != GROUP_KEY_TYPE) {
+                throw keyType == TRANSACTION_KEY_TYPE
+                        ? newTransactionRefusal()
+                        : new UnsupportedVersionException("share groups are not supported");
+            }
+            new GroupAccess(context, request).checkAccess(Permission.DESCRIBE, key);
+            ClusterMap.Broker broker = context.cluster()
+                    .findOwner(GroupNames.getSegmentName(key))
+                    .map(owner -> brokers.get(owner.getNodeId()))
+                    .orElseThrow(() -> new CoordinatorNotAvailableException("the group's container has no owner"));
+            return answer.setNodeId(broker.id()).setHost(broker.host()).setPort(broker.port());
+        } catch (ApiException refusal) {
+            ApiError error = context.errors().mapFailure(request, refusal);
+            return answer.setErrorCode(error.error().code())
                     .setErrorMessage(error.message())
                     .setNodeId(-1)
                     .setPort(-1);
         }
-        return response.setCoordinators(body.coordinatorKeys().stream()
-                .map(key -> new FindCoordinatorResponseData.Coordinator()
-                        .setKey(key)
-                        .setErrorCode(error.error().code())
-                        .setErrorMessage(error.message())
-                        .setNodeId(-1)
-                        .setPort(-1))
-                .toList());
     }
 }

@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumSet;
 import java.util.Set;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.slf4j.Logger;
@@ -22,7 +23,12 @@ public final class ErrorMapper {
 
     /** Most responses have no field for a message, so the node logs the causes of these. */
     private static final Set<Errors> LOGGED_ERRORS = EnumSet.of(
-            Errors.UNKNOWN_SERVER_ERROR, Errors.CORRUPT_MESSAGE, Errors.KAFKA_STORAGE_ERROR, Errors.POLICY_VIOLATION);
+            Errors.UNKNOWN_SERVER_ERROR,
+            Errors.CORRUPT_MESSAGE,
+            Errors.KAFKA_STORAGE_ERROR,
+            Errors.POLICY_VIOLATION,
+            Errors.COORDINATOR_NOT_AVAILABLE,
+            Errors.GROUP_MAX_SIZE_REACHED);
 
     private final MeterRegistry registry;
     private final LogRateLimiter logLimiter = new LogRateLimiter(System::nanoTime);
@@ -51,13 +57,25 @@ public final class ErrorMapper {
                 default -> error;
             };
         }
+        boolean isLogged = LOGGED_ERRORS.contains(error);
+        if (api.isGroupRequest() && !(failure instanceof UnknownTopicOrPartitionException)) {
+            error = switch (error) {
+                case NOT_LEADER_OR_FOLLOWER -> Errors.NOT_COORDINATOR;
+                case REQUEST_TIMED_OUT, KAFKA_STORAGE_ERROR, UNKNOWN_TOPIC_OR_PARTITION ->
+                    Errors.COORDINATOR_NOT_AVAILABLE;
+                case INVALID_TOPIC_EXCEPTION ->
+                    api == SupportedApi.CONSUMER_GROUP_HEARTBEAT ? error : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+                case CORRUPT_MESSAGE -> Errors.UNKNOWN_SERVER_ERROR;
+                default -> error;
+            };
+        }
         String message = UserText.sanitizeText(String.valueOf(failure.getMessage()));
         Counter.builder("epochstore.kafka.errors")
                 .description("Topics and partitions of Kafka requests that got an error")
                 .tag("error", error.name())
                 .register(registry)
                 .increment();
-        if (LOGGED_ERRORS.contains(error) && logLimiter.tryAcquire()) {
+        if (isLogged && logLimiter.tryAcquire()) {
             LOG.warn("A Kafka request of {} got {}: {}", api.getName(), error, message);
         }
         return new ApiError(error, message);

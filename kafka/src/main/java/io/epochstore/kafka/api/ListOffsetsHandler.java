@@ -22,9 +22,6 @@ record ListOffsetsHandler(BrokerContext context) {
     private static final long EARLIEST = -2;
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-    /** Most lookups only wait for a proof of ownership, which concurrent ones share. */
-    private static final int MAX_CONCURRENT_LOOKUPS = 256;
-
     private record Item(String topicName, ListOffsetsPartition query, ListOffsetsPartitionResponse answer) {}
 
     ListOffsetsResponseData handleRequest(Request request) {
@@ -51,7 +48,7 @@ record ListOffsetsHandler(BrokerContext context) {
             }
         }
         Deadline deadline = BrokerContext.createDeadline(TIMEOUT);
-        context.mapInParallel(request, MAX_CONCURRENT_LOOKUPS, items, item -> {
+        context.mapInParallel(request, BrokerContext.MAX_CONCURRENT_LOOKUPS, items, item -> {
             try {
                 Partition partition =
                         resolver.getPartition(item.topicName(), item.query().partitionIndex());

@@ -31,6 +31,18 @@ public record RequestDispatcher(BrokerContext context, MeterRegistry registry) i
             case CREATE_PARTITIONS -> toResult(new TopicAdminHandler(context).createPartitions(request));
             case DESCRIBE_CONFIGS -> toResult(new TopicAdminHandler(context).describeConfigs(request));
             case INCREMENTAL_ALTER_CONFIGS -> toResult(new TopicAdminHandler(context).alterConfigs(request));
+            case JOIN_GROUP -> new MembershipHandler(context, request).joinGroup();
+            case SYNC_GROUP -> new MembershipHandler(context, request).syncGroup();
+            case HEARTBEAT -> new MembershipHandler(context, request).renewClassicSession();
+            case LEAVE_GROUP -> new MembershipHandler(context, request).leaveGroup();
+            case CONSUMER_GROUP_HEARTBEAT -> new MembershipHandler(context, request).reconcileMember();
+            case OFFSET_COMMIT -> new OffsetCommitHandler(context, request).commitOffsets();
+            case OFFSET_FETCH -> toResult(new OffsetFetchHandler(context, request).fetchOffsets());
+            case OFFSET_DELETE -> toResult(new GroupAdminHandler(context, request).deleteOffsets());
+            case LIST_GROUPS -> toResult(new GroupAdminHandler(context, request).listGroups());
+            case DESCRIBE_GROUPS -> toResult(new GroupAdminHandler(context, request).describeClassicGroups());
+            case CONSUMER_GROUP_DESCRIBE -> toResult(new GroupAdminHandler(context, request).describeConsumerGroups());
+            case DELETE_GROUPS -> toResult(new GroupAdminHandler(context, request).deleteGroups());
             case API_VERSIONS, SASL_HANDSHAKE, SASL_AUTHENTICATE ->
                 throw new IllegalArgumentException(request.getApi() + " is answered by its connection");
         };

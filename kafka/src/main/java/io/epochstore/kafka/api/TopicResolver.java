@@ -73,12 +73,17 @@ final class TopicResolver {
         return Futures.getCompleted(requireNonNull(topics.get(name)));
     }
 
-    /** Throws if the partition does not exist, is not accessible or has another leader. */
-    Partition getPartition(String name, int index) {
+    /** Throws if the topic has no partition {@code index}. */
+    Topic getTopic(String name, int index) {
         Topic topic = getTopic(name);
         if (index < 0 || index >= topic.partitionCount()) {
             throw new UnknownTopicOrPartitionException("topic '" + name + "' has no partition " + index);
         }
-        return context.partitions().getPartition(topic.getSegmentName(index));
+        return topic;
+    }
+
+    /** Throws if the partition does not exist, is not accessible or has another leader. */
+    Partition getPartition(String name, int index) {
+        return context.partitions().getPartition(getTopic(name, index).getSegmentName(index));
     }
 }

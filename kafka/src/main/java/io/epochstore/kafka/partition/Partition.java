@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.primitives.Longs;
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.AttributeScan;
+import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.runtime.Environment;
@@ -13,9 +16,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +33,12 @@ import org.jspecify.annotations.Nullable;
  * could misdirect one, such as an offset out of range, rests on {@link #readState}.
  */
 public final class Partition {
+    /** The attributes of the {@link PartitionTail} and the {@link PartitionOrigin}. */
+    static final AttributeRange STATE_RANGE =
+            new AttributeRange(PartitionTail.KEY.namespace(), PartitionTail.KEY.index(), PartitionOrigin.KEY.index());
+
+    static final int STATE_ATTRIBUTE_COUNT = 2;
+
     /** Bounds how long the consumers of an idle partition wait at a node that is fenced without knowing it. */
     private static final long MAX_TAIL_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -50,17 +62,25 @@ public final class Partition {
     /**
      * The segment and the tail at one instant.
      *
+     * @param origin empty if nothing was appended under {@code segmentId}
      * @param endProved false if a repair has suspended the segment, or if its length is not the end of its last batch
      */
-    public record State(long segmentId, long startPosition, PartitionTail tail, boolean endProved) {
+    public record State(
+            long segmentId,
+            long startPosition,
+            PartitionTail tail,
+            Optional<PartitionOrigin> origin,
+            boolean endProved) {
         static State decode(AttributeScan scan) {
             SegmentInfo segment = scan.segment();
-            PartitionTail tail =
-                    scan.findFirstValue().map(PartitionTail::decode).orElse(PartitionTail.EMPTY);
+            Map<Long, AttributeValue> values = scan.attributes().stream()
+                    .collect(Collectors.toMap(attribute -> attribute.key().index(), Attribute::value));
+            PartitionTail tail = PartitionTail.findIn(values);
             return new State(
                     segment.segmentId(),
                     segment.startOffset(),
                     tail,
+                    PartitionOrigin.findIn(values, segment.segmentId()),
                     !segment.suspended() && segment.length() == tail.endPosition());
         }
     }
@@ -83,7 +103,7 @@ public final class Partition {
     /** Reads the current state linearizably. */
     public CompletableFuture<State> readState() {
         return resolveSegmentId()
-                .thenCompose(segmentId -> container.scanAttributes(segmentId, PartitionTail.KEY.toRange(), 1))
+                .thenCompose(segmentId -> container.scanAttributes(segmentId, STATE_RANGE, STATE_ATTRIBUTE_COUNT))
                 .thenApply(State::decode)
                 .whenComplete((result, _) -> installState(result));
     }

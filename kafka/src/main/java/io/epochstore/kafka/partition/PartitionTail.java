@@ -5,6 +5,7 @@ import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.AttributeValue;
 import io.epochstore.kafka.batch.BatchView;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The end of a partition. It is an attribute of the segment, which every append replaces. An <i>offset</i> counts records, and a
@@ -30,8 +31,12 @@ public record PartitionTail(long endOffset, long endPosition, long maxTimestamp,
 
     static final PartitionTail EMPTY = new PartitionTail(0, 0, BatchView.NO_TIMESTAMP, 0);
 
-    static PartitionTail decode(AttributeValue value) {
-        return new PartitionTail(value.getLong(0), value.getLong(1), value.getLong(2), value.getLong(3));
+    /** Returns the tail among the values of {@link Partition#STATE_RANGE}, by their indexes. */
+    static PartitionTail findIn(Map<Long, AttributeValue> values) {
+        AttributeValue value = values.get(KEY.index());
+        return value == null
+                ? EMPTY
+                : new PartitionTail(value.getLong(0), value.getLong(1), value.getLong(2), value.getLong(3));
     }
 
     /** Returns the tail after {@code batch}, and adds the attributes that record it to {@code puts}. */

@@ -1,24 +1,18 @@
 package io.epochstore.kafka.partition;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
-import io.epochstore.core.api.AppendColumns;
-import io.epochstore.core.api.AppendMetadata;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
-import io.epochstore.core.api.OpenedWriter;
-import io.epochstore.core.api.WriterKey;
 import io.epochstore.kafka.batch.BatchView;
+import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.SerialExecutor;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -42,13 +35,13 @@ import org.jspecify.annotations.Nullable;
  * else has been. After any failure, a new generation fences the old one before the state is read again.
  */
 public final class PartitionWriter {
-    private static final UUID WRITER_ID = UUID.nameUUIDFromBytes("kafka".getBytes(UTF_8));
     private static final AtomicLong GENERATION_COUNT = new AtomicLong();
 
     /** A producer's cached state, which is valid in one generation. */
     record ProducerKey(long generationSerial, long producerId) {}
 
     private final Partition partition;
+    private final Clock clock;
     private final SerialExecutor executor;
     private final Cache<ProducerKey, ProducerState> idleProducers;
 
@@ -90,25 +83,22 @@ public final class PartitionWriter {
         /** Unique in this process. */
         final long serial = GENERATION_COUNT.incrementAndGet();
 
-        final long number;
+        final SegmentAppender appender;
         final Map<Long, ActiveProducer> producers = new HashMap<>();
         Partition.State state;
-        long lastSequence;
-        long acknowledgedSequence;
 
         /** Succeeds when all appends so far have committed. */
         CompletableFuture<?> lastAppend = CompletableFuture.allOf();
 
-        Generation(OpenedWriter writer, Partition.State state) {
-            this.number = writer.generation();
-            this.lastSequence = writer.lastSequence();
-            this.acknowledgedSequence = writer.lastSequence();
+        Generation(SegmentAppender appender, Partition.State state) {
+            this.appender = appender;
             this.state = state;
         }
     }
 
     PartitionWriter(Partition partition, Environment environment, Cache<ProducerKey, ProducerState> idleProducers) {
         this.partition = partition;
+        this.clock = environment.clock();
         this.executor = environment.scheduler().newSerialExecutor();
         this.idleProducers = idleProducers;
     }
@@ -155,12 +145,10 @@ public final class PartitionWriter {
         opening = true;
         CompletableFuture<Generation> opened = partition
                 .resolveSegmentId()
-                .thenCompose(
-                        segmentId -> partition.getContainer().openWriters(List.of(new WriterKey(segmentId, WRITER_ID))))
-                .thenApply(outcomes -> outcomes.getFirst().getOrThrow())
-                .thenCompose(writer -> partition.readState().thenApply(state -> {
+                .thenCompose(segmentId -> SegmentAppender.open(partition.getContainer(), segmentId, executor))
+                .thenCompose(appender -> partition.readState().thenApply(state -> {
                     partition.checkEndIsProved(state);
-                    return new Generation(writer, state);
+                    return new Generation(appender, state);
                 }));
         executeAfter(
                 opened,
@@ -294,35 +282,25 @@ public final class PartitionWriter {
     private CompletableFuture<?> submitAppend(Generation current, BatchView batch, List<AttributeUpdate.Put> puts) {
         Partition.State previous = current.state;
         PartitionTail tail = previous.tail().appendBatch(batch, puts);
-        var next = new Partition.State(previous.segmentId(), previous.startPosition(), tail, /* endProved= */ true);
-        long sequence = ++current.lastSequence;
+        PartitionOrigin origin = previous.origin()
+                .orElseGet(() -> new PartitionOrigin(
+                        previous.segmentId(), previous.tail().endOffset(), clock.currentTimeMillis()));
+        if (previous.origin().isEmpty()) {
+            puts.add(origin.toPut());
+        }
+        var next = new Partition.State(
+                previous.segmentId(), previous.startPosition(), tail, Optional.of(origin), /* endProved= */ true);
         batch.assignBaseOffset(previous.tail().endOffset());
-        ByteBuf record =
-                Unpooled.wrappedBuffer(new byte[AppendColumns.RECORD_BYTES]).clear();
-        AppendColumns.writeRecord(
-                record,
-                previous.segmentId(),
-                WRITER_ID.getMostSignificantBits(),
-                WRITER_ID.getLeastSignificantBits(),
-                current.number,
-                sequence,
-                current.acknowledgedSequence,
-                previous.tail().endPosition(),
-                batch.getSizeBytes(),
-                batch.computePayloadChecksum());
-        var appends = new AppendColumns(record, 0, 1, batch.buffer(), batch.index());
-        appends.setMetadata(0, new AppendMetadata(AttributeUpdate.ofPuts(puts)));
         current.state = next;
-        current.lastAppend = partition
-                .getContainer()
-                .append(appends)
-                .thenAcceptAsync(
-                        results -> {
-                            var _ = results.toOutcomes().getFirst().getOrThrow();
-                            current.acknowledgedSequence = Math.max(current.acknowledgedSequence, sequence);
-                            partition.installState(next);
-                        },
-                        executor);
+        current.lastAppend = current.appender
+                .appendBytes(
+                        previous.tail().endPosition(),
+                        batch.buffer(),
+                        batch.index(),
+                        batch.getSizeBytes(),
+                        batch.computePayloadChecksum(),
+                        puts)
+                .thenRun(() -> partition.installState(next));
         return current.lastAppend;
     }
 

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.epochstore.core.api.Container;
+import io.epochstore.kafka.topic.LocalContainers;
 import io.epochstore.runtime.Environment;
-import io.epochstore.server.rpc.call.RequestRouter;
 
 /**
  * The partitions that this node leads and has recently used. All their state is a cache: a second instance of one partition fences
@@ -17,13 +17,13 @@ public final class Partitions {
     private static final int PARTITION_BYTES = 1536;
     private static final int PRODUCER_BYTES = 512;
 
-    private final RequestRouter router;
+    private final LocalContainers containers;
     private final Environment environment;
     private final Cache<String, Partition> partitions;
     private final Cache<PartitionWriter.ProducerKey, ProducerState> idleProducers;
 
-    public Partitions(RequestRouter router, Environment environment, long capacityBytes) {
-        this.router = router;
+    public Partitions(LocalContainers containers, Environment environment, long capacityBytes) {
+        this.containers = containers;
         this.environment = environment;
         this.partitions = CacheBuilder.newBuilder()
                 .maximumSize(capacityBytes * 2 / 3 / PARTITION_BYTES)
@@ -35,7 +35,7 @@ public final class Partitions {
 
     /** Returns the partition in the segment {@code segmentName}, or throws {@link RequestException} if another node leads it. */
     public Partition getPartition(String segmentName) {
-        Container container = router.getContainer(router.getContainerOfName(segmentName));
+        Container container = containers.getContainerOfName(segmentName);
         return requireNonNull(partitions
                 .asMap()
                 .compute(

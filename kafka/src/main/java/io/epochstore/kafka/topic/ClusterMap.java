@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The live nodes as Kafka brokers, and the leaders of partitions, as this node knows them. Thread-safe. */
 public record ClusterMap(HostContext context) {
@@ -62,6 +63,15 @@ public record ClusterMap(HostContext context) {
                 .filter(entry -> entry.getLive() && entry.getMember().getIncarnation() == owner)
                 .map(MemberEntry::getMember)
                 .findFirst();
+    }
+
+    List<Integer> listLocalContainerIds() {
+        Assignment assignment = context.coordinator().getView().assignment();
+        return IntStream.range(0, assignment.getContainersCount())
+                .filter(id -> assignment.getContainers(id).getOwner()
+                        == context.self().getIncarnation())
+                .boxed()
+                .toList();
     }
 
     private List<Member> listLiveMembers() {

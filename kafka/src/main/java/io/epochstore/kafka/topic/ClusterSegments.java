@@ -97,7 +97,7 @@ public final class ClusterSegments implements AutoCloseable {
         checkResult(error, ErrorReason.SEGMENT_EXISTS);
     }
 
-    OptionalLong findSegmentId(String name, Deadline deadline) {
+    public OptionalLong findSegmentId(String name, Deadline deadline) {
         SegmentResponse response = callOwner(
                 name,
                 SegmentServiceGrpc.getGetSegmentInfoMethod(),
@@ -136,7 +136,7 @@ public final class ClusterSegments implements AutoCloseable {
         });
     }
 
-    List<AttributeEntry> scanAttributes(String name, ScanAttributesRequest request, Deadline deadline) {
+    public List<AttributeEntry> scanAttributes(String name, ScanAttributesRequest request, Deadline deadline) {
         ScanAttributesResponse response = callOwner(
                 name,
                 SegmentServiceGrpc.getScanAttributesMethod(),

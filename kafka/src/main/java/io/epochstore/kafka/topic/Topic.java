@@ -34,7 +34,7 @@ public record Topic(
     private static final int ENCODING_VERSION = 1;
 
     /** The ordinal is the stored code. */
-    enum State {
+    public enum State {
         ACTIVE,
         /** Its segments may still exist. */
         DELETING,
@@ -45,6 +45,15 @@ public record Topic(
     /** Returns the name prefix on which a caller needs a grant for the topic {@code name}. */
     public static String getGrantPrefix(String name) {
         return SEGMENT_PREFIX + name + "/";
+    }
+
+    /** Returns the part of a topic's id that a restore keeps. */
+    public static long getSerial(Uuid topicId) {
+        return topicId.getMostSignificantBits();
+    }
+
+    public boolean isActive() {
+        return state == State.ACTIVE;
     }
 
     public Uuid getId() {

@@ -88,7 +88,8 @@ public final class TopicCache {
         entries.invalidate(name);
     }
 
-    private Optional<Topic> readTopic(String name, Deadline deadline) {
+    /** Reads the catalog linearizably, and updates the cache. Blocks. */
+    public Optional<Topic> readTopic(String name, Deadline deadline) {
         long startNanos = environment.clock().nanoTime();
         Optional<Topic> found = catalog.findTopic(name, deadline);
         entries.asMap()

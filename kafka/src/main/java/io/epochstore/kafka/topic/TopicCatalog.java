@@ -61,7 +61,12 @@ public final class TopicCatalog {
     }
 
     public Optional<Topic> findTopic(String name, Deadline deadline) {
-        return readEntry(name, deadline).filter(entry -> entry.name().equals(name) && checkActive(entry));
+        return findEntry(name, deadline).filter(this::checkActive);
+    }
+
+    /** Returns the latest topic of that name, even if it is deleted. */
+    public Optional<Topic> findEntry(String name, Deadline deadline) {
+        return readEntry(name, deadline).filter(entry -> entry.name().equals(name));
     }
 
     /** Passes every topic to {@code action}. The listing is not a snapshot. */
@@ -83,7 +88,7 @@ public final class TopicCatalog {
         if (previous.isPresent() && previous.get().state() == Topic.State.DELETING) {
             previous = Optional.of(finishDeletion(previous.get(), deadline));
         }
-        if (previous.filter(entry -> entry.state() == Topic.State.ACTIVE).isPresent()) {
+        if (previous.filter(Topic::isActive).isPresent()) {
             throw newTopicExists(name);
         }
         if (findSegmentId(deadline).isEmpty()) {
@@ -194,7 +199,7 @@ public final class TopicCatalog {
         if (entry.state() == Topic.State.DELETING) {
             startCleanup(entry, deadline -> finishDeletion(entry, deadline));
         }
-        return entry.state() == Topic.State.ACTIVE;
+        return entry.isActive();
     }
 
     private void startCleanup(Topic topic, Consumer<Deadline> cleanup) {

@@ -50,6 +50,11 @@ public final class Request {
         return prefix.version();
     }
 
+    /** Returns the name that the client has given itself. Valid after {@link #parseBody}. */
+    public String getClientId() {
+        return reader.getClientId();
+    }
+
     public Session getSession() {
         return session;
     }
@@ -116,7 +121,7 @@ public final class Request {
 
     /** Releases the charges of {@link #chargeHeap}, and returns their sum. */
     @CanIgnoreReturnValue
-    synchronized long releaseHeap() {
+    public synchronized long releaseHeap() {
         long bytes = usedHeapBytes;
         session.memory().releaseWork(chargedHeapBytes);
         usedHeapBytes = 0;

@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
-import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Readable;
 
@@ -41,10 +40,10 @@ record RequestPrefix(int sizeBytes, SupportedApi api, short version, int correla
         return new RequestPrefix(sizeBytes, api, version, bytes.getInt());
     }
 
-    /** Reads a whole frame: the header, which has no other field of interest, and then the body. */
+    /** Reads a whole frame: the header, and then the body. */
     <T extends ApiMessage> T parseBody(RequestReader reader, BiFunction<Readable, Short, T> parser) {
         try {
-            var _ = new RequestHeaderData(reader, api.getKey().requestHeaderVersion(version));
+            reader.readHeader(api.getKey().requestHeaderVersion(version));
             return parser.apply(reader, version);
         } catch (ProtocolViolationException violation) {
             throw violation;

@@ -1,9 +1,12 @@
 package io.epochstore.kafka.wire;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.IdentityHashMap;
 import java.util.function.LongConsumer;
+import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -27,12 +30,21 @@ final class RequestReader extends ByteBufferAccessor {
     private final LongConsumer chargeHeap;
     private final IdentityHashMap<BaseRecords, ByteBuf> recordSlices = new IdentityHashMap<>();
     private int fieldCount;
+    private String clientId = "";
 
     /** {@code chargeHeap} throws to refuse a charge. */
     RequestReader(ByteBuf frame, LongConsumer chargeHeap) {
         super(frame.nioBuffer().slice());
         this.frame = frame;
         this.chargeHeap = chargeHeap;
+    }
+
+    void readHeader(short headerVersion) {
+        clientId = requireNonNullElse(new RequestHeaderData(this, headerVersion).clientId(), "");
+    }
+
+    String getClientId() {
+        return clientId;
     }
 
     /** Returns the bytes of a field that this reader has read, as a slice of its frame. */

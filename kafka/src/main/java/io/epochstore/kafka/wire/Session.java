@@ -5,6 +5,7 @@ import io.epochstore.server.memory.AppendWindow;
 import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;
 import io.epochstore.server.security.Caller;
+import java.net.InetAddress;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
  */
 public record Session(
         Caller caller,
+        InetAddress clientAddress,
         CallMemory memory,
         ChargedMemory requests,
         ChargedMemory responses,

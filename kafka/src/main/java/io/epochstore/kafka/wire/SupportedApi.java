@@ -21,6 +21,18 @@ public enum SupportedApi {
     DESCRIBE_CONFIGS(ApiKeys.DESCRIBE_CONFIGS, 4),
     INCREMENTAL_ALTER_CONFIGS(ApiKeys.INCREMENTAL_ALTER_CONFIGS, 1),
     DESCRIBE_CLUSTER(ApiKeys.DESCRIBE_CLUSTER, 1),
+    JOIN_GROUP(ApiKeys.JOIN_GROUP, 9),
+    SYNC_GROUP(ApiKeys.SYNC_GROUP, 5),
+    HEARTBEAT(ApiKeys.HEARTBEAT, 4),
+    LEAVE_GROUP(ApiKeys.LEAVE_GROUP, 5),
+    CONSUMER_GROUP_HEARTBEAT(ApiKeys.CONSUMER_GROUP_HEARTBEAT, 1),
+    OFFSET_COMMIT(ApiKeys.OFFSET_COMMIT, 9),
+    OFFSET_FETCH(ApiKeys.OFFSET_FETCH, 9),
+    OFFSET_DELETE(ApiKeys.OFFSET_DELETE, 0),
+    LIST_GROUPS(ApiKeys.LIST_GROUPS, 5),
+    DESCRIBE_GROUPS(ApiKeys.DESCRIBE_GROUPS, 6),
+    CONSUMER_GROUP_DESCRIBE(ApiKeys.CONSUMER_GROUP_DESCRIBE, 1),
+    DELETE_GROUPS(ApiKeys.DELETE_GROUPS, 2),
     API_VERSIONS(ApiKeys.API_VERSIONS, 4),
     SASL_HANDSHAKE(ApiKeys.SASL_HANDSHAKE, 1),
     SASL_AUTHENTICATE(ApiKeys.SASL_AUTHENTICATE, 2);
@@ -57,6 +69,15 @@ public enum SupportedApi {
 
     ApiKeys getKey() {
         return key;
+    }
+
+    public short getId() {
+        return key.id;
+    }
+
+    /** Returns whether a coordinator serves the request, so that a client expects a coordinator's errors. */
+    public boolean isGroupRequest() {
+        return compareTo(JOIN_GROUP) >= 0 && compareTo(DELETE_GROUPS) <= 0;
     }
 
     public String getName() {

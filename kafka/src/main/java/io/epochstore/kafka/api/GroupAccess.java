@@ -1,0 +1,106 @@
+package io.epochstore.kafka.api;
+
+import com.google.common.base.Ascii;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.core.api.NameScope;
+import io.epochstore.kafka.group.Group;
+import io.epochstore.kafka.group.GroupNames;
+import io.epochstore.kafka.group.MemberContext;
+import io.epochstore.kafka.group.TopicImage;
+import io.epochstore.kafka.topic.Topic;
+import io.epochstore.kafka.wire.Request;
+import io.epochstore.runtime.Futures;
+import io.epochstore.server.security.Permission;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.requests.ApiError;
+
+/** What the handlers of group requests share, for one request. */
+record GroupAccess(BrokerContext context, Request request) {
+    /** Leaves time for the response before a client's default request timeout of 30 s. */
+    static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+    /** Throws an {@link ApiException} unless {@code groupId} is valid, and the caller has {@code permission} on it. */
+    void checkAccess(Permission permission, String groupId) {
+        if (!request.hasPermission(permission, GroupNames.getGrantPrefix(groupId))) {
+            request.recordDenial();
+            throw new GroupAuthorizationException("no grant of the caller permits this request on "
+                    + Ascii.truncate(GroupNames.getGrantPrefix(groupId), 256, "..."));
+        }
+        var _ = GroupNames.getSegmentName(groupId);
+    }
+
+    boolean isVisibleTopic(String name) {
+        return request.hasPermission(Permission.DESCRIBE, Topic.getGrantPrefix(name));
+    }
+
+    /** The result can outlive the request. */
+    MemberContext createMemberContext() {
+        NameScope scope = request.getSession().caller().getScope(Permission.DESCRIBE);
+        return new MemberContext(
+                request.getApi().getId(),
+                request.getVersion(),
+                request.getClientId(),
+                request.getSession().clientAddress(),
+                name -> scope.contains(Topic.getGrantPrefix(name)));
+    }
+
+    /** Lets a group whose coordinator assigns the partitions see the current topics. Blocks. */
+    void updateTopics(String groupId) {
+        if (await(context.groups().submitAction(groupId, Group::assignsPartitions))) {
+            TopicImage image = context.topicImages().getImage(List.of());
+            await(context.groups().submitAction(groupId, group -> {
+                group.updateTopics(image);
+                return image;
+            }));
+        }
+    }
+
+    @CanIgnoreReturnValue
+    <T> T await(CompletableFuture<T> result) {
+        return context.environment().scheduler().await(withTimeout(result));
+    }
+
+    static <T> CompletableFuture<T> withTimeout(CompletableFuture<T> result) {
+        return result.copy()
+                .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof java.util.concurrent.TimeoutException
+                                ? new CoordinatorNotAvailableException(
+                                        "the group's segment did not answer within " + TIMEOUT.toSeconds() + " s")
+                                : failure));
+    }
+
+    /** Returns the result of {@code start}, or the response for its failure. The end of the connection ends the wait, but not the operation. */
+    <T extends ApiMessage> CompletableFuture<Optional<ApiMessage>> answerRequest(
+            Supplier<CompletableFuture<T>> start, Function<ApiError, T> createErrorResponse) {
+        var response = new CompletableFuture<Optional<ApiMessage>>();
+        Futures.addListener(request.getDisconnection(), () -> response.complete(Optional.empty()));
+        CompletableFuture<T> result = CompletableFuture.completedFuture(start)
+                .thenCompose(Supplier::get)
+                .exceptionally(failure -> createErrorResponse.apply(mapFailure(failure)));
+        // The operation completes on the executor of all groups, which must not encode responses.
+        var _ = result.whenCompleteAsync(
+                (body, failure) -> {
+                    if (failure == null) {
+                        response.complete(Optional.of(body));
+                    } else {
+                        response.completeExceptionally(failure);
+                    }
+                },
+                task -> context.environment().scheduler().start("kafka-response", task));
+        return response;
+    }
+
+    ApiError mapFailure(Throwable failure) {
+        return context.errors().mapFailure(request, Futures.unwrap(failure));
+    }
+}

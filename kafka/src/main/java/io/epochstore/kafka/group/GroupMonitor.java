@@ -1,0 +1,228 @@
+package io.epochstore.kafka.group;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.kafka.partition.PartitionEnds;
+import io.epochstore.kafka.topic.Topic;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Parallel;
+import io.grpc.Deadline;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The periodic work on a node's groups: it loads those of new containers, publishes their lag, unloads those that another node has taken
+ * over, and removes what is obsolete. It makes no request for a container without groups, except one listing.
+ */
+public final class GroupMonitor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupMonitor.class);
+
+    private static final Duration INTERVAL = Duration.ofSeconds(15);
+
+    /** How long a group without members and offsets remains after its last request. */
+    private static final Duration UNUSED_GROUP_RETENTION = Duration.ofMinutes(10);
+
+    /** The offsets of a deleted topic remain for this time after their commit, so that they return with a restored topic. */
+    private static final Duration DELETED_TOPIC_RETENTION = Duration.ofDays(7);
+
+    private static final int MAX_CONCURRENT_LOOKUPS = 128;
+
+    private final GroupRegistry groups;
+    private final ClusterReader cluster;
+    private final Environment environment;
+    private final MultiGauge lagGauge;
+    private final CompletableFuture<Void> closure = new CompletableFuture<>();
+
+    // Confined to the monitor's task.
+    private final Set<Container> listedContainers = new HashSet<>();
+
+    /**
+     * What the monitor reads of the cluster.
+     *
+     * @param findTopicEntry returns the latest topic of a name, even if it is deleted
+     */
+    public record ClusterReader(
+            Supplier<List<Container>> listLocalContainers,
+            BiFunction<String, Deadline, Optional<Topic>> findTopicEntry,
+            PartitionEnds partitionEnds) {}
+
+    private record GroupOffsets(Group group, List<CommittedOffset> offsets) {}
+
+    public GroupMonitor(GroupRegistry groups, ClusterReader cluster, MeterRegistry registry) {
+        this.groups = groups;
+        this.cluster = cluster;
+        this.environment = groups.getEnvironment();
+        this.lagGauge = MultiGauge.builder("epochstore.kafka.group.lag")
+                .baseUnit("records")
+                .description("Records of a topic after the committed offsets of a group that this node coordinates")
+                .register(registry);
+        Gauge.builder("epochstore.kafka.groups.heap", groups, GroupRegistry::getUsedBytes)
+                .baseUnit("bytes")
+                .description("Estimated heap of the loaded consumer groups")
+                .register(registry);
+    }
+
+    public void start() {
+        environment.scheduler().start("kafka-group-monitor", () -> {
+            while (!environment.scheduler().awaitCompletion(closure, INTERVAL)) {
+                loadNewGroups();
+                visitGroups();
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        closure.complete(null);
+    }
+
+    /** The lag of a group whose consumers have all stopped matters most, and no request loads such a group. */
+    private void loadNewGroups() {
+        List<Container> containers = cluster.listLocalContainers().get();
+        listedContainers.retainAll(containers);
+        List<Container> unlisted = containers.stream()
+                .filter(container -> !listedContainers.contains(container))
+                .toList();
+        listedContainers.addAll(lookUpAll(unlisted, container -> {
+                    List<CompletableFuture<?>> loads = new ArrayList<>();
+                    groups.forEachStoredGroup(container, _ -> groups.hasSpareMemory(), listing -> {
+                        if (groups.hasSpareMemory()) {
+                            loads.add(groups.submitAction(listing.groupId(), _ -> true));
+                        }
+                    });
+                    loads.forEach(environment.scheduler()::await);
+                    return Optional.of(true);
+                })
+                .keySet());
+    }
+
+    /** The offsets are read before the topics, so an offset of another topic of the same name is that of a deleted one. */
+    private void visitGroups() {
+        List<CompletableFuture<GroupOffsets>> queries =
+                environment.scheduler().await(groups.mapGroups(GroupMonitor::readOffsets));
+        environment
+                .scheduler()
+                .awaitCompletion(CompletableFuture.allOf(queries.toArray(CompletableFuture<?>[]::new)), INTERVAL);
+        List<GroupOffsets> loaded = queries.stream()
+                .filter(query -> query.state() == Future.State.SUCCESS)
+                .map(CompletableFuture::resultNow)
+                .toList();
+        List<CommittedOffset> offsets =
+                loaded.stream().flatMap(entry -> entry.offsets().stream()).toList();
+        Map<String, Topic> topics = lookUpAll(
+                offsets.stream()
+                        .map(offset -> offset.partition().topic())
+                        .distinct()
+                        .toList(),
+                name -> cluster.findTopicEntry().apply(name, createDeadline()));
+        Predicate<CommittedOffset> isCurrent =
+                offset -> Optional.ofNullable(topics.get(offset.partition().topic()))
+                        .filter(topic -> topic.isActive() && offset.belongsTo(topic))
+                        .isPresent();
+        Map<TopicPartition, PartitionEnds.End> ends = lookUpAll(
+                offsets.stream()
+                        .filter(isCurrent)
+                        .map(CommittedOffset::partition)
+                        .distinct()
+                        .toList(),
+                partition -> Optional.of(cluster.partitionEnds()
+                        .readEnd(
+                                requireNonNull(topics.get(partition.topic())),
+                                partition.partition(),
+                                createDeadline())));
+        List<MultiGauge.Row<?>> rows = new ArrayList<>();
+        for (GroupOffsets entry : loaded) {
+            entry.offsets().stream()
+                    .collect(Collectors.groupingBy(offset -> offset.partition().topic()))
+                    .forEach((name, topicOffsets) -> {
+                        List<CommittedOffset> current =
+                                topicOffsets.stream().filter(isCurrent).toList();
+                        Topic topic = topics.get(name);
+                        if (topic == null) {
+                            return;
+                        }
+                        // A partial sum would understate the lag.
+                        if (!current.isEmpty()
+                                && current.stream().allMatch(offset -> ends.containsKey(offset.partition()))) {
+                            long lag = current.stream()
+                                    .mapToLong(offset ->
+                                            computeLag(offset, topic, requireNonNull(ends.get(offset.partition()))))
+                                    .sum();
+                            rows.add(MultiGauge.Row.of(
+                                    Tags.of("group", entry.group().getId(), "topic", name), lag));
+                        }
+                        removeObsoleteOffsets(entry.group(), topic, topicOffsets);
+                    });
+        }
+        lagGauge.register(rows, /* overwrite= */ true);
+    }
+
+    /** A failed query unloads a group that another node has taken over. */
+    private static CompletableFuture<GroupOffsets> readOffsets(Group group, Duration idleTime) {
+        if (idleTime.compareTo(UNUSED_GROUP_RETENTION) > 0 && group.isUnused()) {
+            GroupRegistry.evictGroup(group);
+        }
+        return group.executeQuery(_ -> new GroupOffsets(group, group.listOffsets()));
+    }
+
+    private static long computeLag(CommittedOffset offset, Topic topic, PartitionEnds.End end) {
+        return Math.max(0, end.endOffset() - Math.max(0, offset.getResumeOffset(topic, () -> end)));
+    }
+
+    private void removeObsoleteOffsets(Group group, Topic entry, List<CommittedOffset> offsets) {
+        long oldestRetainedMillis = environment.clock().currentTimeMillis() - DELETED_TOPIC_RETENTION.toMillis();
+        List<GroupCoordinatorShard.DeletedTopic> deletedTopics = offsets.stream()
+                .filter(offset -> !entry.isActive() || Topic.getSerial(offset.topicId()) != entry.serial())
+                .collect(Collectors.toMap(CommittedOffset::topicId, CommittedOffset::commitTimeMillis, Math::max))
+                .entrySet()
+                .stream()
+                .filter(lastCommit -> lastCommit.getValue() < oldestRetainedMillis)
+                .map(lastCommit -> new GroupCoordinatorShard.DeletedTopic(lastCommit.getKey(), entry.name()))
+                .toList();
+        if (!deletedTopics.isEmpty()) {
+            var _ = groups.getExecutor()
+                    .submit(() ->
+                            group.execute(Group.Consistency.LOCAL, shard -> shard.onTopicsDeleted(deletedTopics)));
+        }
+    }
+
+    /** Leaves out the keys whose lookups fail. The next round repeats them. */
+    private <K, V> Map<K, V> lookUpAll(List<K> keys, Function<K, Optional<V>> lookUp) {
+        Map<K, V> results = new ConcurrentHashMap<>();
+        Parallel.forEach(environment.scheduler(), "kafka-group-lookup", MAX_CONCURRENT_LOOKUPS, keys, key -> {
+            try {
+                lookUp.apply(key).ifPresent(value -> results.put(key, value));
+            } catch (RuntimeException failure) {
+                LOG.debug("A lookup for the Kafka groups failed", failure);
+            }
+        });
+        return results;
+    }
+
+    private static Deadline createDeadline() {
+        return Deadline.after(INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+}

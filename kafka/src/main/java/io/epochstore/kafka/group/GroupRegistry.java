@@ -1,0 +1,283 @@
+package io.epochstore.kafka.group;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.SerialExecutor;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
+import org.apache.kafka.common.errors.GroupMaxSizeReachedException;
+import org.apache.kafka.common.errors.NotCoordinatorException;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups that this node has loaded. They are a cache of their segments, within a share of the heap. Its public methods are
+ * thread-safe; everything else is confined to its executor.
+ */
+public final class GroupRegistry {
+    /** A snapshot is one append. */
+    private static final int MAX_STORED_BYTES = Limits.MAX_APPEND_BYTES - 1024;
+
+    /** The heap of a load, as a multiple of the bytes that it reads. */
+    private static final int LOAD_EXPANSION = 4;
+
+    private static final int MAX_CONCURRENT_SCANS = 128;
+
+    private final Function<String, Container> getContainerOfName;
+    private final Environment environment;
+    private final SerialExecutor executor;
+    private final long capacityBytes;
+
+    /** In the order of their latest requests. */
+    private final Map<String, Slot> slots = new LinkedHashMap<>();
+
+    private final Set<Container> watchedContainers = new HashSet<>();
+    private final AtomicLong usedBytes = new AtomicLong();
+
+    private static final class Slot {
+        final Container container;
+
+        /** Null while it loads. */
+        @Nullable
+        Group group;
+
+        /** The requests that wait for the load, in arrival order. */
+        final Deque<CompletableFuture<Group>> waiters = new ArrayDeque<>();
+
+        long requestNanos;
+
+        Slot(Container container, long requestNanos) {
+            this.container = container;
+            this.requestNanos = requestNanos;
+        }
+    }
+
+    /** {@code getContainerOfName} throws if another node owns the segment. */
+    public GroupRegistry(Function<String, Container> getContainerOfName, Environment environment, long capacityBytes) {
+        this.getContainerOfName = getContainerOfName;
+        this.environment = environment;
+        this.executor = environment.scheduler().newSerialExecutor();
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Loads the group, and runs {@code action} on the executor. Actions run in the order of the calls. */
+    public <T> CompletableFuture<T> submitAction(String groupId, Function<Group, T> action) {
+        return executor.submit(() -> requestGroup(groupId).thenApply(action)).thenCompose(result -> result);
+    }
+
+    /** Like {@link #submitAction}, but also waits for the future that {@code operation} returns. */
+    public <T> CompletableFuture<T> submitOperation(String groupId, Function<Group, CompletableFuture<T>> operation) {
+        return submitAction(groupId, operation).thenCompose(result -> result);
+    }
+
+    /** Passes the groups of {@code container} whose ids pass {@code filter} to {@code action}, without loading them. Blocks. */
+    public void forEachStoredGroup(Container container, Predicate<String> filter, Consumer<ListedGroup> action) {
+        Scheduler scheduler = environment.scheduler();
+        List<SegmentInfo> page = List.of();
+        do {
+            page = scheduler.await(container.listSegments(
+                    GroupNames.SEGMENT_PREFIX,
+                    page.isEmpty() ? "" : page.getLast().name(),
+                    MAX_CONCURRENT_SCANS));
+            page.stream()
+                    .flatMap(segment -> GroupNames.findGroupId(segment.name())
+                            .filter(filter)
+                            .map(groupId -> describeGroup(container, segment, groupId))
+                            .stream())
+                    .toList()
+                    .forEach(listing -> scheduler.await(listing).ifPresent(action));
+        } while (page.size() == MAX_CONCURRENT_SCANS);
+    }
+
+    public long getUsedBytes() {
+        return usedBytes.get();
+    }
+
+    /** Returns whether a group that no client has asked for may be loaded. */
+    boolean hasSpareMemory() {
+        return getUsedBytes() < capacityBytes / 2;
+    }
+
+    /** Runs {@code action} on the executor for each loaded group, with the time since its latest request. */
+    <T> CompletableFuture<List<T>> mapGroups(BiFunction<Group, Duration, T> action) {
+        return executor.submit(() -> List.copyOf(slots.values()).stream()
+                .filter(slot -> slot.group != null)
+                .map(slot -> action.apply(
+                        requireNonNull(slot.group),
+                        Duration.ofNanos(environment.clock().nanoTime() - slot.requestNanos)))
+                .toList());
+    }
+
+    SerialExecutor getExecutor() {
+        return executor;
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    void checkGroupSize(long heapBytes, long storedBytes) {
+        if (heapBytes > capacityBytes / 2 || storedBytes > MAX_STORED_BYTES) {
+            throw new GroupMaxSizeReachedException(
+                    "the group would have %d bytes of heap and %d of records; the limits are %d and %d"
+                            .formatted(heapBytes, storedBytes, capacityBytes / 2, MAX_STORED_BYTES));
+        }
+    }
+
+    /** Adds {@code bytes}, which may be negative. A new group gets only 3/4 of the capacity, so that existing ones can load and grow. */
+    void chargeBytes(long bytes, @Nullable Group owner) {
+        long limitBytes = owner == null || owner.hasSegment() ? capacityBytes : capacityBytes / 4 * 3;
+        while (bytes > 0 && getUsedBytes() + bytes > limitBytes) {
+            Group victim = slots.values().stream()
+                    .map(slot -> slot.group)
+                    .filter(group -> group != null && !group.equals(owner) && group.isIdle())
+                    .findFirst()
+                    .orElseThrow(() -> new CoordinatorNotAvailableException(
+                            "groups use %d of this node's %d bytes for them".formatted(getUsedBytes(), capacityBytes)));
+            evictGroup(victim);
+        }
+        usedBytes.addAndGet(bytes);
+    }
+
+    void removeGroup(Group group, long chargedBytes) {
+        usedBytes.addAndGet(-chargedBytes);
+        slots.computeIfPresent(group.getId(), (_, slot) -> group.equals(slot.group) ? null : slot);
+    }
+
+    /** An unused group is deleted, since nothing would visit it again. */
+    static void evictGroup(Group group) {
+        if (group.hasSegment() && group.isUnused()) {
+            var _ = group.discard();
+        } else {
+            group.unload();
+        }
+    }
+
+    private CompletableFuture<Optional<ListedGroup>> describeGroup(
+            Container container, SegmentInfo segment, String groupId) {
+        return executor.submit(() -> Optional.ofNullable(slots.get(groupId))
+                        .filter(slot -> slot.container.equals(container))
+                        .map(slot -> slot.group)
+                        .flatMap(Group::findListing))
+                .thenCompose(listing -> listing.isPresent()
+                        ? CompletableFuture.completedFuture(listing)
+                        : GroupLog.scanHeader(container, CompletableFuture.completedFuture(segment))
+                                .thenApply(scan -> scan.flatMap(GroupHeader::decode)
+                                        .map(header -> header.summary().toListing(groupId))));
+    }
+
+    private CompletableFuture<Group> requestGroup(String groupId) {
+        Container container = getContainerOfName.apply(GroupNames.getSegmentName(groupId));
+        long nowNanos = environment.clock().nanoTime();
+        Slot slot = slots.remove(groupId);
+        if (slot == null || !slot.container.equals(container)) {
+            if (slot != null && slot.group != null) {
+                slot.group.unload();
+            }
+            slot = new Slot(container, nowNanos);
+            startLoad(groupId, slot);
+        }
+        slot.requestNanos = nowNanos;
+        slots.put(groupId, slot);
+        if (slot.group != null) {
+            return CompletableFuture.completedFuture(slot.group);
+        }
+        slot.waiters.addLast(new CompletableFuture<>());
+        return slot.waiters.getLast();
+    }
+
+    private void startLoad(String groupId, Slot slot) {
+        var reservedBytes = new AtomicLong();
+        LongConsumer reserveBytes = bytes -> {
+            chargeBytes(bytes, null);
+            reservedBytes.addAndGet(bytes);
+        };
+        reserveBytes.accept(Group.BASE_HEAP_BYTES);
+        watchContainer(slot.container);
+        Scheduler scheduler = environment.scheduler();
+        var log = new GroupLog(slot.container, GroupNames.getSegmentName(groupId), executor);
+        var _ = scheduler
+                .forkAction(
+                        "kafka-group-load",
+                        () -> log.loadRecords(
+                                scheduler,
+                                bytes -> scheduler.await(CompletableFuture.runAsync(
+                                        () -> reserveBytes.accept(
+                                                Math.min(bytes * LOAD_EXPANSION, Math.max(bytes, capacityBytes / 2))),
+                                        executor))))
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            usedBytes.addAndGet(-reservedBytes.get());
+                            if (failure == null) {
+                                finishLoad(groupId, slot, log);
+                            } else {
+                                failLoad(groupId, slot, failure);
+                            }
+                        },
+                        executor);
+    }
+
+    private void finishLoad(String groupId, Slot slot, GroupLog log) {
+        Group group = null;
+        try {
+            if (!slot.equals(slots.get(groupId))
+                    || slot.container.getTermination().isDone()) {
+                throw new NotCoordinatorException("the group's container has moved");
+            }
+            group = new Group(groupId, slot.container, log, this);
+            group.updateCharge();
+        } catch (RuntimeException failure) {
+            if (group != null) {
+                group.unload();
+            }
+            failLoad(groupId, slot, failure);
+            return;
+        }
+        slot.group = group;
+        while (!slot.waiters.isEmpty()) {
+            slot.waiters.removeFirst().complete(group);
+        }
+    }
+
+    private void failLoad(String groupId, Slot slot, Throwable failure) {
+        slots.remove(groupId, slot);
+        slot.waiters.forEach(waiter -> waiter.completeExceptionally(Futures.unwrap(failure)));
+    }
+
+    /** Members that wait for a rebalance then look for the next coordinator at once. */
+    private void watchContainer(Container container) {
+        if (watchedContainers.add(container)) {
+            Futures.addListener(
+                    container.getTermination(),
+                    () -> executor.execute(() -> {
+                        watchedContainers.remove(container);
+                        for (Slot slot : List.copyOf(slots.values())) {
+                            if (slot.group != null && slot.container.equals(container)) {
+                                slot.group.unload();
+                            }
+                        }
+                    }));
+        }
+    }
+}

@@ -1,0 +1,332 @@
+package io.epochstore.kafka.group;
+
+import static io.epochstore.kafka.group.SimulatedCoordinators.MEMBER;
+import static io.epochstore.kafka.group.SimulatedCoordinators.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.kafka.group.SimulatedCoordinators.Node;
+import io.epochstore.kafka.partition.PartitionEnds;
+import io.epochstore.kafka.partition.PartitionOrigin;
+import io.epochstore.kafka.topic.Topic;
+import io.epochstore.kafka.topic.TopicConfig;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.simulator.RandomChoices;
+import io.epochstore.simulator.SeedRunner;
+import io.epochstore.simulator.Simulation;
+import io.epochstore.simulator.StoreFault;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.errors.GroupMaxSizeReachedException;
+import org.apache.kafka.common.errors.NotCoordinatorException;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordHelpers;
+import org.apache.kafka.coordinator.group.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Groups on real containers in the deterministic simulator. */
+class GroupSimulationTest {
+    private static final long SEED_COUNT = Long.getLong("simulation.seedCount", 40);
+    private static final long CAPACITY_BYTES = 8 << 20;
+    private static final String GROUP = "group";
+
+    /** Old owners keep running and get requests, and appends are refused in the middle of a pipeline. */
+    @Test
+    void fetchReturnsLatestAcknowledgedCommitThroughTakeovers() {
+        SeedRunner.assertNoFailures(SeedRunner.findFailures(
+                "seed",
+                LongStream.rangeClosed(1, SEED_COUNT),
+                seed -> runScenario(seed, (cluster, environment) -> {
+                    var choices = new RandomChoices(environment.random());
+                    Scheduler scheduler = environment.scheduler();
+                    cluster.takeOver();
+                    cluster.refusesAppend = () -> choices.drawOneIn(25);
+                    cluster.store.setFaultInjector(_ -> choices.drawOneIn(20)
+                            ? new StoreFault.Delay(choices.drawDuration(10, 1500))
+                            : new StoreFault.None());
+                    CompletableFuture<Void> clients = CompletableFuture.allOf(IntStream.range(0, 3)
+                            .mapToObj(index -> scheduler.forkAction(
+                                    "client", () -> runClient(cluster, GROUP + index, choices, scheduler)))
+                            .toArray(CompletableFuture<?>[]::new));
+                    while (!scheduler.awaitCompletion(clients, choices.drawDuration(1000, 8000))) {
+                        if (choices.drawOneIn(3)) {
+                            cluster.nodes.getLast().container().close();
+                        }
+                        cluster.takeOver();
+                    }
+                    scheduler.await(clients);
+                })));
+    }
+
+    @Test
+    void staleCoordinatorNeitherCommitsNorAnswers() {
+        for (boolean commits : List.of(false, true)) {
+            runScenario(1, (cluster, _) -> {
+                Node stale = cluster.takeOver();
+                stale.commitOffset(GROUP, 1, 1);
+                Node current = cluster.takeOver();
+                current.commitOffset(GROUP, 1, 2);
+
+                assertThatThrownBy(commits ? () -> stale.commitOffset(GROUP, 1, 3) : () -> stale.fetchOffsets(GROUP))
+                        .isInstanceOf(NotCoordinatorException.class);
+                assertThat(cluster.takeOver().fetchOffsets(GROUP)).containsExactly(2L);
+            });
+        }
+    }
+
+    /** An unloaded instance can have an append in flight, which the next instance in the same container has not read. */
+    @Test
+    void instanceThatMissedAnAppendStoresNothing() {
+        runScenario(1, (cluster, environment) -> {
+            Node first = cluster.takeOver();
+            first.commitOffset(GROUP, 1, 1);
+            var second = new Node(
+                    first.container(),
+                    new GroupRegistry(_ -> first.container(), environment, CAPACITY_BYTES),
+                    first.scheduler());
+            assertThat(second.fetchOffsets(GROUP)).containsExactly(1L);
+            first.commitOffset(GROUP, 2, 2);
+
+            assertThatThrownBy(() -> second.commitOffset(GROUP, 1, 3)).isInstanceOf(NotCoordinatorException.class);
+            assertThat(second.fetchOffsets(GROUP)).containsExactly(2L, 2L);
+        });
+    }
+
+    @Test
+    void segmentStaysBoundedOverManyCommits() {
+        runScenario(1, (cluster, environment) -> {
+            Node node = cluster.takeOver();
+            node.commitOffset(GROUP, 100, 0);
+            for (int round = 0; round < 100; round++) {
+                long base = round * 100L;
+                IntStream.rangeClosed(1, 100)
+                        .mapToObj(index -> node.startCommit(GROUP, 10, base + index))
+                        .toList()
+                        .forEach(environment.scheduler()::await);
+            }
+            environment.scheduler().sleep(Duration.ofSeconds(1));
+
+            SegmentInfo segment = node.listSegments().getFirst();
+            assertThat(segment.length()).isGreaterThan(5_000_000);
+            assertThat(segment.length() - segment.startOffset()).isLessThan(300_000);
+            assertThat(cluster.takeOver().fetchOffsets(GROUP))
+                    .hasSize(100)
+                    .startsWith(10_000L)
+                    .endsWith(0L);
+        });
+    }
+
+    @Test
+    void memberKeepsItsAssignmentAfterTakeoverAndExpiresWithoutHeartbeats() {
+        runScenario(1, (cluster, environment) -> {
+            Scheduler scheduler = environment.scheduler();
+            Node first = cluster.takeOver();
+            String memberId = scheduler.await(startJoin(first, GROUP, "", 0)).memberId();
+            int generation =
+                    scheduler.await(startJoin(first, GROUP, memberId, 0)).generationId();
+            SyncGroupRequestData sync = new SyncGroupRequestData()
+                    .setGroupId(GROUP)
+                    .setMemberId(memberId)
+                    .setGenerationId(generation)
+                    .setAssignments(List.of(new SyncGroupRequestAssignment()
+                            .setMemberId(memberId)
+                            .setAssignment(new byte[] {7})));
+            assertThat(scheduler
+                            .await(first.groups().submitOperation(GROUP, group -> group.syncMember(MEMBER, sync)))
+                            .assignment())
+                    .containsExactly(7);
+            first.container().close();
+
+            Node second = cluster.takeOver();
+            Supplier<SyncGroupResponseData> syncAgain = () -> scheduler.await(second.groups()
+                    .submitOperation(
+                            GROUP,
+                            group -> group.syncMember(MEMBER, sync.duplicate().setAssignments(List.of()))));
+            assertThat(syncAgain.get().assignment()).containsExactly(7);
+            scheduler.sleep(Duration.ofSeconds(11));
+            assertThat(syncAgain.get().errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+        });
+    }
+
+    @Test
+    void idleGroupsAreEvictedAndOversizedOnesRefused() {
+        runScenario(1, (cluster, environment) -> {
+            Node node = cluster.takeOver();
+            for (int index = 0; index < 10; index++) {
+                node.commitOffset(GROUP + index, 4096, index);
+                assertThat(node.groups().getUsedBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
+            }
+            assertThat(node.fetchOffsets(GROUP + 0)).hasSize(4096).containsOnly(0L);
+            List<String> groupIds = new ArrayList<>();
+            node.groups().forEachStoredGroup(node.container(), _ -> true, listing -> groupIds.add(listing.groupId()));
+            assertThat(groupIds).hasSize(10);
+
+            assertThatThrownBy(() -> node.commitOffset(GROUP + 1, 20_000, 99))
+                    .isInstanceOf(GroupMaxSizeReachedException.class);
+            String memberId = environment
+                    .scheduler()
+                    .await(startJoin(node, GROUP + 1, "", 0))
+                    .memberId();
+            assertThatThrownBy(() -> environment.scheduler().await(startJoin(node, GROUP + 1, memberId, 3 << 20)))
+                    .isInstanceOf(GroupMaxSizeReachedException.class);
+            assertThat(node.fetchOffsets(GROUP + 1)).hasSize(4096).containsOnly(1L);
+        });
+    }
+
+    @Test
+    void monitorReportsLagWithoutRequestsAndRemovesWhatIsObsolete() {
+        runScenario(1, (cluster, environment) -> {
+            Scheduler scheduler = environment.scheduler();
+            Node first = cluster.takeOver();
+            first.commitOffset(GROUP, 3, 40);
+            long oldCommitMillis =
+                    environment.clock().currentTimeMillis() - Duration.ofDays(8).toMillis();
+            CoordinatorRecord oldCommit = GroupCoordinatorRecordHelpers.newOffsetCommitRecord(
+                    "old",
+                    TOPIC.name(),
+                    0,
+                    new OffsetAndMetadata(
+                            1, OptionalInt.empty(), "", oldCommitMillis, OptionalLong.empty(), TOPIC.getId()));
+            scheduler.await(first.groups()
+                    .submitOperation(
+                            "old",
+                            group -> group.execute(
+                                    Group.Consistency.DURABLE, _ -> new CoordinatorResult<>(List.of(oldCommit)))));
+            Node node = cluster.takeOver();
+            var topic = new AtomicReference<>(Optional.of(TOPIC));
+            var metrics = new SimpleMeterRegistry();
+            var reader = new GroupMonitor.ClusterReader(
+                    () -> List.of(node.container()),
+                    (_, _) -> topic.get(),
+                    (_, _, _) -> new PartitionEnds.End(100, Optional.empty()));
+            try (var monitor = new GroupMonitor(node.groups(), reader, metrics)) {
+                monitor.start();
+                scheduler.sleep(Duration.ofHours(1));
+                assertThat(metrics.get("epochstore.kafka.group.lag")
+                                .tags("group", GROUP, "topic", TOPIC.name())
+                                .gauge()
+                                .value())
+                        .isEqualTo(180);
+                assertThat(node.fetchOffsets("old")).containsExactly(1L);
+
+                topic.set(Optional.of(
+                        new Topic(TOPIC.name(), TOPIC.serial() + 1, Topic.State.ACTIVE, 3, TopicConfig.DEFAULT, 0, 2)));
+                scheduler.sleep(Duration.ofHours(1));
+                assertThat(metrics.find("epochstore.kafka.group.lag").gauges()).isEmpty();
+                assertThat(node.fetchOffsets(GROUP)).hasSize(3);
+                assertThat(node.listSegments())
+                        .extracting(SegmentInfo::name)
+                        .containsExactly(GroupNames.getSegmentName(GROUP));
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        // Committed offset, its catalog's id, its time, first offset after the restore, expected result.
+        "90, 2, 1000, 50, 90",
+        "90, 3, 1000, 50, 50",
+        "40, 3, 1000, 50, 40",
+        "90, 3, 3000, 50, 90",
+        "120, 3, 1000, , 100"
+    })
+    void groupResumesWhereRestoredRecordsEnd(
+            long offset, long catalogId, long timeMillis, @Nullable Long firstOffset, long expected) {
+        var committed = new CommittedOffset(
+                new TopicPartition(TOPIC.name(), 0), new Uuid(TOPIC.serial(), catalogId), offset, -1, "", timeMillis);
+        var end = new PartitionEnds.End(
+                100, Optional.ofNullable(firstOffset).map(first -> new PartitionOrigin(9, first, 2000)));
+        assertThat(committed.getResumeOffset(TOPIC, () -> end)).isEqualTo(expected);
+    }
+
+    private static void runScenario(long seed, BiConsumer<SimulatedCoordinators, Environment> scenario) {
+        var simulation = new Simulation(seed, 20_000_000);
+        simulation.run(environment -> {
+            var cluster = new SimulatedCoordinators(simulation, environment, CAPACITY_BYTES);
+            scenario.accept(cluster, environment);
+            cluster.closeAndAssertNoLeaks();
+        });
+    }
+
+    private static CompletableFuture<JoinGroupResponseData> startJoin(
+            Node node, String groupId, String memberId, int metadataBytes) {
+        JoinGroupRequestData request = new JoinGroupRequestData()
+                .setGroupId(groupId)
+                .setMemberId(memberId)
+                .setProtocolType("test")
+                .setSessionTimeoutMs(10_000)
+                .setRebalanceTimeoutMs(10_000);
+        request.protocols()
+                .add(new JoinGroupRequestProtocol().setName("protocol").setMetadata(new byte[metadataBytes]));
+        return node.groups().submitOperation(groupId, group -> group.joinMember(MEMBER, request));
+    }
+
+    /** Each commit sets a prefix of the partitions to a higher offset, so any state that is the result of whole commits is descending. */
+    private static void runClient(
+            SimulatedCoordinators cluster, String groupId, RandomChoices choices, Scheduler scheduler) {
+        long[] minOffsets = new long[20];
+        long nextOffset = 1;
+        int answerCount = 0;
+        while (answerCount < 15) {
+            Node node = choices.drawOneIn(3)
+                    ? cluster.nodes.get(Math.max(0, cluster.nodes.size() - 2))
+                    : cluster.nodes.getLast();
+            List<CompletableFuture<?>> commits = new ArrayList<>();
+            for (int count = choices.random().nextInt(6); count > 0; count--) {
+                int partitionCount = choices.drawOneIn(5)
+                        ? minOffsets.length
+                        : 1 + choices.random().nextInt(3);
+                long offset = nextOffset++;
+                commits.add(node.startCommit(groupId, partitionCount, offset)
+                        .thenRun(() -> IntStream.range(0, partitionCount)
+                                .forEach(index -> minOffsets[index] = Math.max(minOffsets[index], offset))));
+            }
+            if (choices.drawOneIn(2)) {
+                commits.forEach(scheduler::awaitCompletion);
+            }
+            long[] expected = minOffsets.clone();
+            try {
+                List<Long> offsets = node.fetchOffsets(groupId);
+                assertThat(offsets).isSortedAccordingTo(Comparator.reverseOrder());
+                for (int index = 0; index < expected.length; index++) {
+                    long offset = index < offsets.size() ? offsets.get(index) : 0;
+                    assertThat(offset).as("offset of partition %d", index).isBetween(expected[index], nextOffset - 1);
+                    minOffsets[index] = Math.max(minOffsets[index], offset);
+                }
+                answerCount++;
+            } catch (NotCoordinatorException | CoordinatorLoadInProgressException | ContainerException _) {
+                scheduler.sleep(Duration.ofMillis(100));
+            }
+            commits.forEach(scheduler::awaitCompletion);
+        }
+    }
+}
