@@ -139,6 +139,32 @@ class SecurityEndToEndTest {
     }
 
     @Test
+    void destructiveAndAdministrativeCallsAreAudited() throws IOException {
+        long segmentId = writer.createSegment("trucks/scratch/\"ü\u2028").join().segmentId();
+        writer.sealSegment(segmentId).join();
+        assertThatThrownBy(() -> writer.truncateSegment(segmentId, 1).join()).hasMessageContaining("offset 1");
+        cluster.moveSegment(segmentId);
+        writer.deleteSegment(segmentId).join();
+
+        List<String> lines = new ArrayList<>();
+        try (Stream<Path> logs = Files.list(cluster.processes().getLogDirectory())) {
+            for (Path log : logs.toList()) {
+                lines.addAll(Files.readAllLines(log));
+            }
+        }
+        String caller = ".* AuditLog - call=\\d+ principal=\"writer\" address=/127.0.0.1:\\d+ method=";
+        String id = "segment_id: " + segmentId;
+        assertThat(lines)
+                .anyMatch(line -> line.matches(caller + "SealSegment request=\\{" + id + "}"))
+                .anyMatch(line -> line.matches(caller + "TruncateSegment request=\\{" + id + " offset: 1}"))
+                .anyMatch(line -> line.matches(caller + "TruncateSegment result=FAILED .*OFFSET_OUT_OF_RANGE.*"))
+                .anyMatch(line -> line.matches(caller + "DeleteSegment result=OK .*")
+                        && line.contains(id + " name: \"trucks/scratch/\\\"ü\\u2028\""))
+                .anyMatch(line -> line.matches(".* principal=\"admin\" .* method=MoveContainer result=OK"))
+                .noneMatch(line -> line.contains("method=CreateSegment") || line.contains("method=GetClusterStatus"));
+    }
+
+    @Test
     void permittedCallsSucceedThroughHandoff() {
         long segmentId = writer.createSegment("trucks/1").join().segmentId();
         try (SegmentWriter output = writer.openWriter(segmentId).join()) {

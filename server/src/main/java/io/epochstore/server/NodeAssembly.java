@@ -28,6 +28,7 @@ import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.RoutingTable;
 import io.epochstore.server.identity.IdentityGuard;
+import io.epochstore.server.listener.AuditInterceptor;
 import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.metrics.NodeMetrics;
 import io.epochstore.server.metrics.WitnessMetrics;
@@ -53,6 +54,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -147,12 +149,13 @@ public final class NodeAssembly {
                 clientActivity::recordDirectAppend);
         this.frameMethods = segmentService.getFrameMethods();
         this.appendMethod = segmentService.getAppendMethod();
+        UnaryOperator<BindableService> exposeService =
+                service -> forwarder.enableForwarding(AuditInterceptor.enableAuditing(service));
         this.services = List.of(
-                forwarder.enableForwarding(
-                        () -> ServerInterceptors.intercept(segmentService, new CallReceipts.Interceptor())),
-                forwarder.enableForwarding(adminService),
-                forwarder.enableForwarding(new PinService(router)),
-                forwarder.enableForwarding(new ProtectionService(router)),
+                exposeService.apply(() -> ServerInterceptors.intercept(segmentService, new CallReceipts.Interceptor())),
+                exposeService.apply(adminService),
+                exposeService.apply(new PinService(router)),
+                exposeService.apply(new ProtectionService(router)),
                 routingService,
                 peerService);
         this.probes = new HealthProbes(

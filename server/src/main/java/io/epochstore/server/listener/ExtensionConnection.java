@@ -56,6 +56,10 @@ public final class ExtensionConnection {
                         "no grant of '" + caller.getPrincipal() + "' permits " + methodName);
     }
 
+    public AuditLog openAuditLog(Caller caller) {
+        return new AuditLog(caller.getPrincipal(), channel.remoteAddress(), /* forwarded= */ false);
+    }
+
     /** Runs {@code task} on the connection's event loop, unless the node has stopped. */
     public void executeTask(Runnable task) {
         client.executeTask(task);

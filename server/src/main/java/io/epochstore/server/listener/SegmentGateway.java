@@ -1,10 +1,13 @@
 package io.epochstore.server.listener;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.AdminServiceGrpc;
+import io.epochstore.protocol.v1.PinServiceGrpc;
+import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
@@ -71,6 +74,13 @@ public final class SegmentGateway {
                             .map(method -> Map.entry(method.getFullMethodName(), Permission.COORDINATE))
                             .toList())
                     .buildOrThrow();
+
+    /** The administrative calls that change nothing, or only continue an audited one. */
+    private static final ImmutableSet<String> UNAUDITED_METHODS = ImmutableSet.of(
+            PinServiceGrpc.getListPinsMethod().getFullMethodName(),
+            ProtectionServiceGrpc.getListRulesMethod().getFullMethodName(),
+            PinServiceGrpc.getRenewPinMethod().getFullMethodName(),
+            AdminServiceGrpc.getImportMetadataMethod().getFullMethodName());
 
     private final ListenerSecurity security;
     private final String clusterId;
@@ -146,6 +156,16 @@ public final class SegmentGateway {
         Permission clusterPermission =
                 Objects.requireNonNullElse(CLUSTER_PERMISSIONS.get(methodName), Permission.ADMINISTER);
         return caller.hasClusterPermission(clusterPermission) ? Optional.of(NameScope.ALL) : Optional.empty();
+    }
+
+    /** Returns whether {@code method} requires {@link Permission#ADMINISTER} to change something, or seals a segment for good. */
+    static boolean isAudited(MethodDescriptor<?, ?> method) {
+        String name = method.getFullMethodName();
+        Permission permission =
+                SEGMENT_PERMISSIONS.getOrDefault(name, CLUSTER_PERMISSIONS.getOrDefault(name, Permission.ADMINISTER));
+        return permission == Permission.ADMINISTER
+                ? !UNAUDITED_METHODS.contains(name)
+                : name.equals(SegmentServiceGrpc.getSealSegmentMethod().getFullMethodName());
     }
 
     /** Returns whether {@code method} of the segment service changes a segment or a writer. */

@@ -183,7 +183,9 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
         serveUnaryCall(
                 getContainerOfSegment(request.getSegmentId()),
                 container -> container.deleteSegment(request.getSegmentId()),
-                _ -> DeleteSegmentResponse.getDefaultInstance(),
+                segment -> DeleteSegmentResponse.newBuilder()
+                        .setSegment(toDescription(segment))
+                        .build(),
                 error -> DeleteSegmentResponse.newBuilder().setError(error).build(),
                 responses);
     }
