@@ -22,6 +22,8 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
+        <include>model/*.pml</include>
         <include>protocol/src/main/protobuf/**</include>
         <include>workloads/**</include>
       </includes>

@@ -3,6 +3,7 @@ package io.epochstore.cli;
 import io.epochstore.backup.BackupFailedException;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.cli.output.FailureTally;
 import io.epochstore.client.EpochstoreException;
 import io.epochstore.client.OutcomeUnknownException;
 import io.epochstore.client.RequestRefusedException;
@@ -73,6 +74,7 @@ final class ErrorReporter implements CommandLine.IExecutionExceptionHandler, Com
             case ContainerException refusal ->
                 refusal.getCode() == ErrorCode.SEGMENT_NOT_FOUND ? ExitCodes.NOT_FOUND : ExitCodes.CONFLICT;
             case CommandFailedException failed -> failed.getExitCode();
+            case FailureTally.SegmentsFailedException failed -> getExitCode(Objects.requireNonNull(failed.getCause()));
             case BackupFailedException _ -> ExitCodes.CONFLICT;
             case IllegalArgumentException _ -> ExitCodes.INVALID_INPUT;
             default -> failure.getCause() instanceof EpochstoreException cause ? getExitCode(cause) : ExitCodes.FAILURE;

@@ -406,8 +406,8 @@ class CommandEndToEndTest {
         "segment truncate NAME 11, 4, 11",
         "segment retention NAME --max-age 30, 2, units",
         "segment retention NAME --max-age 6M, 2, months",
-        "segment retention NAME --max-size 0, 2, range",
-        "segment retention NAME --max-size 99999999999TB, 2, range",
+        "segment retention NAME --max-size 0, 2, not a positive integer",
+        "segment retention NAME --max-size 99999999999TB, 2, maximum of 9223372TB",
         "segment retention NAME --max-size 1 --keep-all, 2, --keep-all",
         "container move 0 absent, 3, absent",
         "node drain absent, 3, absent",
@@ -641,7 +641,7 @@ class CommandEndToEndTest {
         return "--server=" + cluster.processes().getNodeAddresses().getFirst();
     }
 
-    private static CommandResult runMain(byte[] input, String... arguments) {
+    static CommandResult runMain(byte[] input, String... arguments) {
         return runMain(new ByteArrayInputStream(input), new StringWriter(), arguments);
     }
 
@@ -661,7 +661,7 @@ class CommandEndToEndTest {
         }
     }
 
-    private record CommandResult(int exitCode, ByteString output, String error) {
+    record CommandResult(int exitCode, ByteString output, String error) {
         String getText() {
             assertThat(exitCode).as(error).isZero();
             return output.toStringUtf8();

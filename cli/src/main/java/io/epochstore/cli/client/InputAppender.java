@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  * conditional until a refusal proves that the segment has a concurrent writer.
  */
 final class InputAppender {
-    private static final int STREAMING_APPEND_BYTES = 256 << 10;
     private static final long WRITER_REMOVAL_TIMEOUT_SECONDS = 1;
 
     private final EpochstoreClient client;
@@ -68,15 +67,14 @@ final class InputAppender {
         this.writer = client.openWriter(segment.segmentId()).join();
     }
 
-    /** Sends the bytes of each read at once, so that a slow pipe is not buffered. */
-    Summary appendStream(InputStream input) throws IOException {
+    /** Sends each payload at once, so that a slow pipe is not buffered. */
+    Summary appendStream(PayloadReader input) throws IOException {
         // A read can block indefinitely, and must delay neither a resend nor the report of a failed append.
         ExecutorService reader = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().daemon().name("input-reader").factory());
-        byte[] buffer = new byte[STREAMING_APPEND_BYTES];
         try {
             while (true) {
-                var read = CompletableFuture.supplyAsync(() -> readPayload(input, buffer), reader);
+                var read = CompletableFuture.supplyAsync(() -> readPayload(input), reader);
                 awaitPayload(read);
                 if (read.join().isEmpty()) {
                     break;
@@ -124,10 +122,9 @@ final class InputAppender {
         awaitPayload(read);
     }
 
-    /** Returns an empty payload at the end of {@code input}. */
-    private static ByteString readPayload(InputStream input, byte[] buffer) {
+    private static ByteString readPayload(PayloadReader input) {
         try {
-            return ByteString.copyFrom(buffer, 0, Math.max(0, input.read(buffer)));
+            return input.readPayload();
         } catch (IOException failure) {
             throw new CompletionException(failure);
         }

@@ -39,29 +39,18 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "segment",
         description = "Create, write, read and delete segments.",
-        subcommands = {ChunksCommand.class, SubscribeCommand.class})
+        subcommands = {
+            BulkCommands.Create.class,
+            BulkCommands.Info.class,
+            BulkCommands.Seal.class,
+            BulkCommands.Retention.class,
+            BulkCommands.Delete.class,
+            ChunksCommand.class,
+            SubscribeCommand.class
+        })
 public final class SegmentCommands {
     @Spec
     private CommandSpec command;
-
-    @Command(
-            name = "create",
-            description = "Create an empty segment. Without limits, it gets the defaults of its prefix.")
-    void createSegment(
-            @Mixin SegmentName name,
-            @Mixin RetentionOptions retention,
-            @Mixin ConnectionOptions connection,
-            @Mixin ResultPrinter printer) {
-        try (EpochstoreClient client = connection.connectClient()) {
-            printSegment(
-                    printer,
-                    (retention.isEmpty()
-                                    ? client.createSegment(name.getName())
-                                    : client.createSegment(
-                                            name.getName(), retention.applyLimits(RetentionPolicy.KEEP_ALL)))
-                            .join());
-        }
-    }
 
     @Command(name = "append", description = "Append a file or standard input of any size, and exit when it is durable.")
     void appendInput(
@@ -78,6 +67,11 @@ public final class SegmentCommands {
                             description =
                                     "Send the input, at most 16 MiB, as one append that no other writer can interleave with.")
                     boolean atomic,
+            @Option(
+                            names = "--lines",
+                            description =
+                                    "End each append at a line feed, so that neither retention nor another writer splits a line.")
+                    boolean lines,
             @Option(
                             names = "--expected-offset",
                             paramLabel = "OFFSET",
@@ -100,6 +94,7 @@ public final class SegmentCommands {
             @Mixin ResultPrinter printer)
             throws IOException {
         checkArgument(!Files.isDirectory(file), "input file %s is a directory", file);
+        checkArgument(!atomic || !lines, "--atomic and --lines are mutually exclusive");
         boolean standardInput = file.toString().equals("-");
         // The launcher replaces a closed standard input with a directory.
         checkArgument(
@@ -115,7 +110,9 @@ public final class SegmentCommands {
                     client, segment, resume ? Long.valueOf(segment.length()) : expectedOffset, eventTime);
             InputAppender.Summary summary;
             try (var _ = new ProgressReporter(command, appender::formatProgress)) {
-                summary = atomic ? appender.appendAtomically(input) : appender.appendStream(input);
+                summary = atomic
+                        ? appender.appendAtomically(input)
+                        : appender.appendStream(lines ? PayloadReader.ofLines(input) : PayloadReader.ofBytes(input));
             }
             printer.printResult(
                     summary,
@@ -210,13 +207,6 @@ public final class SegmentCommands {
                 : OptionalLong.empty();
     }
 
-    @Command(name = "info", description = "Print the state of a segment.")
-    void printInfo(@Mixin ExistingSegment name, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
-        try (EpochstoreClient client = connection.connectClient()) {
-            printSegment(printer, name.getInfo(client));
-        }
-    }
-
     @Command(name = "list", description = "Print the state of each segment, in name order.")
     void listSegments(
             @Option(
@@ -230,15 +220,6 @@ public final class SegmentCommands {
         try (EpochstoreClient client = connection.connectClient()) {
             client.listSegments(SegmentName.requireDecoded(Objects.requireNonNullElse(prefix, "")))
                     .forEach(segment -> printSegment(printer, segment));
-        }
-    }
-
-    @Command(name = "seal", description = "Make a segment refuse all later appends. Irreversible.")
-    void sealSegment(@Mixin ExistingSegment name, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
-        try (EpochstoreClient client = connection.connectClient()) {
-            printSegment(
-                    printer,
-                    client.sealSegment(name.getInfo(client).segmentId()).join());
         }
     }
 
@@ -258,36 +239,6 @@ public final class SegmentCommands {
                     printer,
                     client.truncateSegment(name.getInfo(client).segmentId(), offset)
                             .join());
-        }
-    }
-
-    @Command(name = "retention", description = "Change the given retention limits of a segment, and print its state.")
-    void changeRetention(
-            @Mixin ExistingSegment name,
-            @Mixin RetentionOptions retention,
-            @Option(names = "--keep-all", description = "Remove both limits.") boolean keepAll,
-            @Mixin ConnectionOptions connection,
-            @Mixin ResultPrinter printer) {
-        checkArgument(!keepAll || retention.isEmpty(), "--keep-all excludes --max-age and --max-size");
-        try (EpochstoreClient client = connection.connectClient()) {
-            SegmentInfo segment = name.getInfo(client);
-            if (keepAll) {
-                segment = client.setRetention(segment.segmentId(), RetentionPolicy.KEEP_ALL)
-                        .join();
-            } else if (!retention.isEmpty()) {
-                segment = client.updateRetention(segment.segmentId(), retention::applyLimits)
-                        .join();
-            }
-            printSegment(printer, segment);
-        }
-    }
-
-    @Command(name = "delete", description = "Delete a segment and all its bytes. Irreversible.")
-    void deleteSegment(@Mixin ExistingSegment name, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
-        try (EpochstoreClient client = connection.connectClient()) {
-            SegmentInfo segment = name.getInfo(client);
-            client.deleteSegment(segment.segmentId()).join();
-            printer.printResult(segment, "Deleted " + segment.name());
         }
     }
 

@@ -2,8 +2,6 @@ package io.epochstore.cli.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstore.client.EpochstoreClient;
-import io.epochstore.client.SegmentInfo;
 import picocli.CommandLine.Parameters;
 
 /** The parameter that names a segment. */
@@ -27,9 +25,5 @@ public final class SegmentName {
 
     public String getName() {
         return requireDecoded(name);
-    }
-
-    public SegmentInfo getInfo(EpochstoreClient client) {
-        return client.getSegmentInfo(getName()).join();
     }
 }

@@ -12,6 +12,7 @@ import io.epochstore.core.format.layout.BucketRecord.State;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.tools.inspect.StoredContainer;
 import io.epochstore.core.tools.inspect.StoredSegment;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
@@ -117,8 +118,11 @@ public record ClusterStore(
     }
 
     StoredSegment openSegment(String name) {
-        return new StoredSegment(
-                openContainer(Routing.getContainerOfName(name, cluster.containerCount())), environment, name);
+        return new StoredContainer(openContainer(getContainerOfName(name)), environment).openSegment(name);
+    }
+
+    int getContainerOfName(String name) {
+        return Routing.getContainerOfName(name, cluster.containerCount());
     }
 
     @Override

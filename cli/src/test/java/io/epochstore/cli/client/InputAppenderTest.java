@@ -59,7 +59,8 @@ class InputAppenderTest {
                 }
             };
 
-            assertThat(appender.appendStream(input).appendedBytes()).isEqualTo(5);
+            assertThat(appender.appendStream(PayloadReader.ofBytes(input)).appendedBytes())
+                    .isEqualTo(5);
             assertThat(cluster.client().getSegmentInfo("truck").join().length()).isEqualTo(6);
         }
     }

@@ -37,6 +37,7 @@ import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
+import io.epochstore.core.tools.inspect.StoredContainer;
 import io.epochstore.core.tools.inspect.StoredSegment;
 import io.epochstore.core.tools.repair.Decision;
 import io.epochstore.core.tools.repair.Repair;
@@ -219,10 +220,11 @@ final class TestCluster {
 
     /** Opens {@code name} from the store alone, as the client {@code export}. */
     StoredSegment openStoredSegment(String name) {
-        return new StoredSegment(
-                new ContainerStore(store.connect("export", environment, allocator), CLUSTER.clusterId(), CONTAINER_ID),
-                environment,
-                name);
+        return new StoredContainer(
+                        new ContainerStore(
+                                store.connect("export", environment, allocator), CLUSTER.clusterId(), CONTAINER_ID),
+                        environment)
+                .openSegment(name);
     }
 
     ContainerInspector createInspector() {

@@ -53,7 +53,8 @@ public final class AuditInterceptor implements ServerInterceptor {
     }
 
     private static Optional<String> findField(Message message, String name) {
-        return Optional.<FieldDescriptor>ofNullable(message.getDescriptorForType().findFieldByName(name))
+        return Optional.<FieldDescriptor>ofNullable(
+                        message.getDescriptorForType().findFieldByName(name))
                 .filter(field -> !field.isRepeated() && message.hasField(field))
                 .map(field -> message.getField(field) instanceof Message value ? formatMessage(value) : "");
     }
@@ -74,8 +75,8 @@ public final class AuditInterceptor implements ServerInterceptor {
         }
 
         void recordRequest(Message request) {
-            unanswered.set(Optional.of(log.recordCall(
-                    requireNonNull(getMethodDescriptor().getBareMethodName()), formatMessage(request))));
+            unanswered.set(Optional.of(
+                    log.recordCall(requireNonNull(getMethodDescriptor().getBareMethodName()), formatMessage(request))));
         }
 
         @Override

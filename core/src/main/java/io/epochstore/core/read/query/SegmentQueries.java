@@ -95,7 +95,8 @@ public final class SegmentQueries {
         return readLinearizably(snapshot -> listPage(snapshot, prefix, afterName, limit));
     }
 
-    private static List<SegmentInfo> listPage(Snapshot snapshot, String prefix, String afterName, int limit) {
+    /** Returns up to {@code limit} segments whose names start with {@code prefix} and follow {@code afterName}. Blocks. */
+    public static List<SegmentInfo> listPage(Snapshot snapshot, String prefix, String afterName, int limit) {
         List<SegmentInfo> page = new ArrayList<>();
         for (List<Long> segmentIds :
                 Lists.partition(listSegmentIds(snapshot, prefix, afterName, limit), MAX_CONCURRENT_ROWS)) {

@@ -61,7 +61,8 @@ public final class Rejections {
 
     public static void checkAccess(String nameOrPrefix, NameScope scope) {
         if (!scope.contains(nameOrPrefix)) {
-            throw newAccessDenied("'" + nameOrPrefix + "'");
+            throw newAccessDenied(
+                    nameOrPrefix.isEmpty() ? "all names; give a granted prefix (--prefix)" : "'" + nameOrPrefix + "'");
         }
     }
 

@@ -91,6 +91,14 @@ public final class ContainerInspector {
         version = toVersion(recovery.recoverReadOnlyWithRereads(TakeoverHint.NONE));
     }
 
+    /** Starts at the version of {@code original}, and shares its cache, for another task. */
+    ContainerInspector(ContainerInspector original, Environment environment) {
+        store = original.store;
+        recovery = new Takeover(store, environment);
+        tables = original.tables;
+        version = original.version;
+    }
+
     public ContainerStore getStore() {
         return store;
     }

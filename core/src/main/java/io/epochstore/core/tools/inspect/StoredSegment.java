@@ -6,14 +6,11 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.metadata.Lineage;
-import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.tools.inspect.ContainerInspector.Version;
-import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -39,29 +36,20 @@ public final class StoredSegment {
     private static final int MAX_CONCURRENT_READS = 32;
     private static final int MAX_ATTEMPTS_PER_OFFSET = 32;
 
+    /** The most memory that one export holds. */
+    public static final int MAX_BUFFERED_BYTES = MAX_CONCURRENT_READS * READ_BYTES;
+
     private final ContainerInspector inspector;
     private final Scheduler scheduler;
     private final RangeReader reader;
     private final SegmentInfo segment;
     private final AtomicLong exportedBytes = new AtomicLong();
 
-    /**
-     * Recovers the container of {@code store} read-only, and looks up {@code name}.
-     *
-     * @throws ContainerException if there is no such segment
-     */
-    public StoredSegment(ContainerStore store, Environment environment, String name) {
-        ContainerStore toolStore =
-                store.withObjects(new ToolObjectStore(store.objects(), store.buckets(), damage -> damage));
-        inspector =
-                new ContainerInspector(toolStore, environment, new BlockCache(ContainerInspector.BLOCK_CACHE_BYTES));
-        inspector.verifyEndsByListing();
-        scheduler = environment.scheduler();
-        reader = new RangeReader(toolStore, scheduler);
-        segment = inspector
-                .runQuery(version -> findByName(version, name))
-                .orElseThrow(() ->
-                        new ContainerException(ErrorCode.SEGMENT_NOT_FOUND, "segment '" + name + "' does not exist"));
+    StoredSegment(ContainerInspector inspector, Scheduler scheduler, SegmentInfo segment) {
+        this.inspector = inspector;
+        this.scheduler = scheduler;
+        this.segment = segment;
+        reader = new RangeReader(inspector.getStore(), scheduler);
     }
 
     public SegmentInfo getSegment() {
@@ -169,7 +157,7 @@ public final class StoredSegment {
                                 version.journal().listLogCopies(part.header().key()))));
     }
 
-    private static Optional<SegmentInfo> findByName(Version version, String name) {
+    static Optional<SegmentInfo> findByName(Version version, String name) {
         return Optional.ofNullable(
                         version.toSnapshot().loadSegmentsByName(List.of(name)).get(name))
                 .map(SegmentState::toInfo);

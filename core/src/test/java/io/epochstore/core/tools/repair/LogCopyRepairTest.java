@@ -16,7 +16,7 @@ import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.RetirementCheck;
-import io.epochstore.core.tools.inspect.StoredSegment;
+import io.epochstore.core.tools.inspect.StoredContainer;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -61,7 +61,8 @@ class LogCopyRepairTest {
 
         String exportText() {
             var output = new ByteArrayOutputStream();
-            assertThatCode(() -> new StoredSegment(cluster.openStore(), cluster.environment, "truck")
+            assertThatCode(() -> new StoredContainer(cluster.openStore(), cluster.environment)
+                            .openSegment("truck")
                             .exportBytes(0, Long.MAX_VALUE, output))
                     .doesNotThrowAnyException();
             return output.toString(UTF_8);

@@ -18,7 +18,7 @@ import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.tools.fsck.Problem;
-import io.epochstore.core.tools.inspect.StoredSegment;
+import io.epochstore.core.tools.inspect.StoredContainer;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ObjectContent;
@@ -251,7 +251,8 @@ class RepairTest {
             fixture.owner.process().kill();
             String key = fixture.getFirstChunkKey();
             ObjectStore objects = failReads(cluster.store.getBackingStore(), key::equals);
-            var segment = new StoredSegment(cluster.openStore().withObjects(objects), cluster.environment, "truck");
+            var segment = new StoredContainer(cluster.openStore().withObjects(objects), cluster.environment)
+                    .openSegment("truck");
 
             assertThatThrownBy(() -> segment.exportBytes(0, Long.MAX_VALUE, OutputStream.nullOutputStream()))
                     .isInstanceOf(CorruptObjectException.class)

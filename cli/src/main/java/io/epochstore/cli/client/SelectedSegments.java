@@ -1,0 +1,78 @@
+package io.epochstore.cli.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstore.cli.config.SegmentSelection;
+import io.epochstore.cli.output.FailureTally;
+import io.epochstore.cli.output.ResultPrinter;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.SegmentInfo;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** The arguments of a command on any number of existing segments. */
+final class SelectedSegments {
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    @Mixin
+    private SegmentSelection selection;
+
+    @Mixin
+    private ExpectedId expectedId;
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    /** The selected segments as they were at the start. Requests use their ids, so they affect no segment that replaces one. */
+    record Batch(
+            CommandSpec command, EpochstoreClient client, BulkRun run, List<SegmentInfo> segments, boolean single) {
+        <R> void sendRequests(String activity, Function<SegmentInfo, CompletableFuture<R>> send, Consumer<R> onResult) {
+            run.sendRequests(activity, segments, SegmentInfo::name, send, onResult);
+        }
+
+        /** Prints the segments and {@code effect} in a dry run, and otherwise has {@code effect} confirmed. Returns whether to proceed. */
+        boolean approveChange(Confirmation confirmation, ResultPrinter printer, String effect) {
+            if (confirmation.isDryRun()) {
+                segments.forEach(segment -> SegmentCommands.printSegment(printer, segment));
+                printNote("This would " + effect);
+            } else if (!segments.isEmpty() && confirmation.isRequired(single)) {
+                confirmation.confirmChange(effect);
+            }
+            return !confirmation.isDryRun();
+        }
+
+        void printNote(String line) {
+            command.commandLine().getErr().println(line);
+        }
+    }
+
+    /** Runs {@code action} on the segments that exist, and then throws if any lookup or request has failed. */
+    void useSegments(Consumer<Batch> action) {
+        SegmentSelection.Names names = selection.resolveNames();
+        boolean single = names instanceof SegmentSelection.One;
+        checkArgument(single || expectedId.isAbsent(), "--id requires NAME");
+        var failures = new FailureTally(command, single);
+        var run = new BulkRun(command, failures);
+        try (EpochstoreClient client = connection.connectClient()) {
+            List<SegmentInfo> segments = switch (names) {
+                case SegmentSelection.One one -> List.of(expectedId.getInfo(client, one.name()));
+                case SegmentSelection.Prefix prefix ->
+                    client.listSegments(prefix.prefix()).toList();
+                case SegmentSelection.Many many ->
+                    run.collectResults("Looking up", many.names(), name -> name, client::getSegmentInfo);
+            };
+            var batch = new Batch(command, client, run, segments, single);
+            if (segments.isEmpty()) {
+                batch.printNote("No segment is selected");
+            }
+            action.accept(batch);
+        }
+        failures.throwIfFailed();
+    }
+}
