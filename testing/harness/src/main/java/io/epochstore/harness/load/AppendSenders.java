@@ -20,16 +20,21 @@ import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /**
- * Sends a shard's appends on schedule. The shard is divided between senders, each a platform thread with a client of
- * its own, so that no generator thread or client event loop limits the rate.
+ * Sends a shard's appends on schedule. The shard is divided between senders, each a platform thread, and between
+ * clients, so that no generator thread or client event loop limits the rate.
  */
 final class AppendSenders implements AutoCloseable {
     /** The size of the appends sent, and the 99th percentile of their delay behind the schedule. */
     record Result(long sizeBytes, long sendLagP99Micros) {}
 
-    private static final double BYTES_PER_SECOND_PER_SENDER = 250e6;
-    private static final double APPENDS_PER_SECOND_PER_SENDER = 80_000;
-    private static final int MAX_SENDERS = 16;
+    private static final double BYTES_PER_SECOND_PER_THREAD = 250e6;
+    private static final double APPENDS_PER_SECOND_PER_CLIENT = 80_000;
+
+    /** With many writers, an append misses the processor's cache for each object, and takes a sender about 12 microseconds. */
+    private static final double APPENDS_PER_SECOND_PER_SENDER = 20_000;
+
+    private static final int MAX_THREADS = 16;
+
     /** Bounds a sender's wake-ups. The delay that it adds counts as latency. */
     private static final long MIN_SLEEP_MICROS = 500;
 
@@ -40,13 +45,13 @@ final class AppendSenders implements AutoCloseable {
 
     AppendSenders(LoadContext context, ClientConfig config) {
         this.context = context;
-        senderCount = countSenders(context);
+        senderCount = countThreads(context, APPENDS_PER_SECOND_PER_SENDER);
         schedules = IntStream.range(0, senderCount)
                 .mapToObj(index -> new AppendSchedule(
                         context.workload(), context.plan(), context.shard().split(index, senderCount)))
                 .toList();
         int clientCount = Math.max(
-                senderCount,
+                countThreads(context, APPENDS_PER_SECOND_PER_CLIENT),
                 Math.ceilDiv(context.workload().clients(), context.shard().count()));
         // An open loop must not block while a container is unavailable, so the buffers may use half of the heap.
         config.setAppendBufferBytes(Runtime.getRuntime().maxMemory() / 2 / clientCount);
@@ -55,7 +60,7 @@ final class AppendSenders implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns the client of a segment's reads and subscription. By default, it is that of the segment's sender. */
+    /** Returns the client of a segment's reads and subscription. */
     EpochstoreClient getClient(int segmentIndex) {
         return getWriterClient(segmentIndex, 0);
     }
@@ -116,15 +121,15 @@ final class AppendSenders implements AutoCloseable {
         return lagMicros;
     }
 
-    private static int countSenders(LoadContext context) {
+    private static int countThreads(LoadContext context, double appendsPerSecondPerThread) {
         Workload workload = context.workload();
         double peakBytesPerSecond = context.divideRate(workload.bursts().stream()
                 .mapToDouble(burst -> workload.computeBytesPerSecond(burst.atSeconds()))
                 .reduce(workload.rateMBps() * Workload.BYTES_PER_MB, Math::max));
-        double senderBytesPerSecond = Math.min(
-                BYTES_PER_SECOND_PER_SENDER, APPENDS_PER_SECOND_PER_SENDER * workload.computeMeanAppendBytes());
+        double threadBytesPerSecond =
+                Math.min(BYTES_PER_SECOND_PER_THREAD, appendsPerSecondPerThread * workload.computeMeanAppendBytes());
         int maxCount =
-                Math.min(MAX_SENDERS, workload.segments() / context.shard().count());
-        return Math.clamp((long) Math.ceil(peakBytesPerSecond / senderBytesPerSecond), 1, maxCount);
+                Math.min(MAX_THREADS, workload.segments() / context.shard().count());
+        return Math.clamp((long) Math.ceil(peakBytesPerSecond / threadBytesPerSecond), 1, maxCount);
     }
 }

@@ -19,6 +19,7 @@ final class AppendLog {
     private static final int SCHEDULED_MICROS = 2;
     private static final int ACKNOWLEDGED_MICROS = 3;
     private static final int FIELD_COUNT = 4;
+    private static final int RECENT_COUNT = 2;
 
     private final long baseOffset;
     private long[] fields = new long[0];
@@ -75,7 +76,13 @@ final class AppendLog {
 
     /** Returns the index of the first append that ends above {@code offset}, or the count if there is none. */
     private int findIndex(long offset) {
-        return BinarySearch.findPartitionPoint(count, index -> getOffset(fields, index + 1) <= offset);
+        // A subscription asks for the last appends, and each step of a search from the middle misses the processor's
+        // cache.
+        int firstIndex =
+                count > RECENT_COUNT && getOffset(fields, count - RECENT_COUNT) <= offset ? count - RECENT_COUNT : 0;
+        return firstIndex
+                + BinarySearch.findPartitionPoint(
+                        count - firstIndex, index -> getOffset(fields, firstIndex + index + 1) <= offset);
     }
 
     private long getOffset(long[] source, int index) {
