@@ -129,6 +129,11 @@ final class RateLimit {
         return evidence == ThrottlingFilter.Evidence.OVERLOAD;
     }
 
+    /** See {@link ThrottlingFilter#recordError}. */
+    void recordError() {
+        filter.recordError();
+    }
+
     void removeLimit() {
         rate = Double.POSITIVE_INFINITY;
     }

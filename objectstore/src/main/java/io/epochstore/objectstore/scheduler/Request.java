@@ -28,6 +28,8 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
         QUEUED,
         /** {@link #deadlineNanos}, at which a backoff or a hedge delay ends. */
         DELAYED,
+        /** The end of a create of its session that keeps failing. Only for a {@link Permit}. */
+        BLOCKED,
         /** The failure of an attempt in flight. */
         SENT,
         /** There is no next attempt. */
@@ -61,6 +63,11 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
     int failureCount;
     int transientFailureCount;
 
+    /** The failures since {@link #backoffStartNanos}, which is the submission or the end of an outage. */
+    int backoffCount;
+
+    long backoffStartNanos;
+
     /** The bytes of a cancelled log PUT that its attempts in flight still retain, or 0. */
     long abandonedBytes;
 
@@ -74,6 +81,7 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
     @Override
     public final boolean cancel(boolean mayInterruptIfRunning) {
         session.scheduler.abandonRequest(this);
+        session.scheduler.dispatchRequests();
         return super.cancel(mayInterruptIfRunning);
     }
 
@@ -266,8 +274,18 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
 
     /** Waits and pays like a log PUT, but sends nothing. See {@link ObjectStore#acquireCreatePermit}. */
     static final class Permit extends Request<Void> {
-        Permit(StoreSession session) {
+        private final String key;
+
+        Permit(StoreSession session, String key) {
             super(session, RequestTag.DEFAULT, 0);
+            this.key = key;
+        }
+
+        /** Returns whether {@code other} creates a key with the same prefix, and keeps failing. */
+        boolean isBehind(Request<?> other) {
+            return other.failureCount > RetrySchedule.IMMEDIATE_RETRY_COUNT
+                    && other instanceof Create
+                    && other.getKey().regionMatches(0, key, 0, key.lastIndexOf('/') + 1);
         }
 
         @Override

@@ -13,7 +13,7 @@ final class RetrySchedule {
     private static final long WARNING_INTERVAL_NANOS = 10_000_000_000L;
 
     /** The failures of an append's request that are retried without a backoff, unless there is an outage. */
-    private static final int IMMEDIATE_RETRY_COUNT = 3;
+    static final int IMMEDIATE_RETRY_COUNT = 3;
 
     /** This many consecutive failures of any requests are an outage. */
     private static final int OUTAGE_FAILURE_COUNT = 16;
@@ -21,17 +21,28 @@ final class RetrySchedule {
     /** The backoff of an append's request extends an outage by at most its length divided by this. */
     private static final int OUTAGE_DIVISOR = 4;
 
+    /** The same after errors other than throttling, while the bucket answers other requests. The next attempt is then likely to succeed. */
+    private static final int ERROR_DIVISOR = 16;
+
+    /** The end of an outage of at least this length restarts all backoffs, since it was the cause of the earlier failures. */
+    private static final long MIN_OUTAGE_NANOS = 2_000_000_000L;
+
     private final RandomGenerator random;
     private long consecutiveFailureCount;
     private long firstFailureNanos;
+    private long outageEndNanos;
     private long nextWarningNanos;
 
     RetrySchedule(RandomGenerator random, long nowNanos) {
         this.random = random;
+        this.outageEndNanos = nowNanos;
         this.nextWarningNanos = nowNanos;
     }
 
-    void recordAnswer() {
+    void recordAnswer(long nowNanos) {
+        if (consecutiveFailureCount >= OUTAGE_FAILURE_COUNT && nowNanos - firstFailureNanos >= MIN_OUTAGE_NANOS) {
+            outageEndNanos = nowNanos;
+        }
         consecutiveFailureCount = 0;
     }
 
@@ -47,16 +58,24 @@ final class RetrySchedule {
 
         RetryPolicy policy = request.session.retries;
         // Faster retries would shorten the outage that a limited number of attempts survives.
+        if (request.getMaxAttempts() == Long.MAX_VALUE && request.backoffStartNanos - outageEndNanos < 0) {
+            request.backoffStartNanos = outageEndNanos;
+            request.backoffCount = 0;
+        }
+        request.backoffCount++;
         if (!request.isForAppend() || !policy.isUnlimited()) {
-            return policy.computeDelayNanos(request.failureCount, random);
+            return policy.computeDelayNanos(request.backoffCount, random);
         }
         boolean outage = consecutiveFailureCount >= OUTAGE_FAILURE_COUNT;
-        if (!outage && request.failureCount <= IMMEDIATE_RETRY_COUNT) {
+        if (!outage && request.backoffCount <= IMMEDIATE_RETRY_COUNT) {
             return 0;
         }
-        long failingNanos = Math.max(nowNanos - request.submitNanos, outage ? nowNanos - firstFailureNanos : 0);
-        long ceilingNanos =
-                Math.min(policy.maxDelay().toNanos(), policy.initialDelay().toNanos() + failingNanos / OUTAGE_DIVISOR);
+        long failingNanos = Math.max(nowNanos - request.backoffStartNanos, outage ? nowNanos - firstFailureNanos : 0);
+        long ceilingNanos = Math.min(
+                policy.maxDelay().toNanos(),
+                policy.initialDelay().toNanos()
+                        + failingNanos
+                                / (outage || request.transientFailureCount == 0 ? OUTAGE_DIVISOR : ERROR_DIVISOR));
         return random.nextLong(ceilingNanos / 2, ceilingNanos + 1);
     }
 }

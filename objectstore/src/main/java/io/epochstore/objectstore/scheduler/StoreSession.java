@@ -74,7 +74,7 @@ public final class StoreSession extends ForwardingObjectStore {
 
     @Override
     public CompletableFuture<Void> acquireCreatePermit(String key) {
-        return scheduler.submitRequest(new Request.Permit(this));
+        return scheduler.submitRequest(new Request.Permit(this, key));
     }
 
     @Override

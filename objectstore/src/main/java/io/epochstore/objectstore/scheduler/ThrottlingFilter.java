@@ -32,6 +32,9 @@ final class ThrottlingFilter {
     /** More consecutive throttled responses mean an outage, with which the backoff of each request deals. */
     private static final int OUTAGE_RESPONSES = 16;
 
+    /** Covers the random runs of throttled responses among other errors. */
+    private static final int MAX_EXCUSE_COUNT = 16;
+
     private static final long MIN_WINDOW_NANOS = 500_000_000;
     private static final int MIN_WINDOW_RESPONSES = 16;
 
@@ -50,6 +53,7 @@ final class ThrottlingFilter {
     private double excessCount;
 
     private int consecutiveCount;
+    private int excuseCount;
 
     private long windowStartNanos;
     private Counts window = new Counts();
@@ -76,7 +80,17 @@ final class ThrottlingFilter {
         return peakAcceptedRate / (1 - noiseFraction);
     }
 
-    Evidence classifyResponse(long nowNanos, int cost, boolean throttled, boolean limited) {
+    /**
+     * Records a failure with another status, which excuses one throttled response. A limit causes only throttling, while a
+     * faulty store returns a mixture of errors, which a lower rate does not cure.
+     */
+    void recordError() {
+        excuseCount = Math.min(MAX_EXCUSE_COUNT, excuseCount + 1);
+    }
+
+    Evidence classifyResponse(long nowNanos, int cost, boolean hasThrottledStatus, boolean limited) {
+        boolean throttled = hasThrottledStatus && excuseCount == 0;
+        excuseCount -= hasThrottledStatus && !throttled ? 1 : 0;
         window.responseCount++;
         window.throttledCount += throttled ? 1 : 0;
         window.cost += cost;

@@ -1,0 +1,33 @@
+# Recovery from an outage of the store
+
+## Problem
+
+`store-outage` fails all requests for 25 s, and kills two of six nodes meanwhile. The store then fails 30% of the requests and accepts 300 writes a
+second. The target is that no append waits over 35 s. A run with a sixth of the load still had 50 s, so the cause was the number of requests, not the bytes.
+
+`OutageRecoveryTest` has the same faults in the simulator, and takes a second. A trace of its slowest container showed each cause in turn.
+
+## Changes
+
+Each row includes those above it. The figures are the longest wait for each seed.
+
+| Cause | Change | Seconds |
+|---|---|---|
+| | Before | 43.5 to 45.9 |
+| Each container filled its window with 32 tiny log chunks during the outage: 2,000 PUTs that had to precede everything else | No permit for a log chunk while an earlier one keeps failing | 40.7 to 41.8 |
+| A third of the errors are 503s, so the scheduler limited reads too, and halved and doubled the rate of writes every few seconds | Each error of another status excuses one 503 | 36.2 to 39.2 |
+| A request that had failed throughout the outage kept its backoff of 1 to 2 s, at a failure rate of 50% with its probe | The end of an outage restarts the backoffs | 30.9 to 41.1 |
+| Six unlucky attempts then cost 7 s again | After errors, while the bucket answers others, an append's backoff is 1/16 of its wait instead of 1/4 | 31.5 to 33.6 |
+
+The first three rows are of four seeds, and the last of eight.
+
+## What failed
+
+- We expected memory to be the cause, and eviction to cure it. The budgets were not full.
+- The shorter backoff for throttled requests too gave 30.5 to 37.0 s, and took the share of deletions in `AdaptiveLimitTest`.
+- Tripling the urgency of retries for the growth of the rate changed nothing (31.6 to 33.9 s).
+
+## Cost
+
+A store that is limited and also returns other errors gets as many surplus requests as it fails. What remains is a takeover's seven serial writes, each
+of which waits about 0.4 s for the limited rate.
