@@ -48,6 +48,8 @@
     <test.lifecycleTimeoutSeconds>180</test.lifecycleTimeoutSeconds>
     <test.methodTimeoutSeconds>300</test.methodTimeoutSeconds>
     <test.jvmTimeoutSeconds>1800</test.jvmTimeoutSeconds>
+    <!-- .ci/run tests these two modules beside the others. -->
+    <skipCoreAndServerTests>false</skipCoreAndServerTests>
   </properties>
 
   <dependencyManagement>

@@ -14,6 +14,7 @@
   <description>One segment container: log, journal, tables, checkpoint, compaction, collection and takeover.</description>
 
   <properties>
+    <skipTests>${skipCoreAndServerTests}</skipTests>
     <!-- Thousands of simulation seeds take tens of CPU-minutes. -->
     <test.methodTimeoutSeconds>3600</test.methodTimeoutSeconds>
     <test.jvmTimeoutSeconds>5400</test.jvmTimeoutSeconds>

@@ -13,6 +13,10 @@
   <artifactId>epochstore-server</artifactId>
   <description>A node: the gRPC service, placement and failover.</description>
 
+  <properties>
+    <skipTests>${skipCoreAndServerTests}</skipTests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.epochstore</groupId>
