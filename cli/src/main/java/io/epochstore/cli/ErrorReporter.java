@@ -90,6 +90,7 @@ final class ErrorReporter implements CommandLine.IExecutionExceptionHandler, Com
                     HISTORY_DIVERGED,
                     SEGMENT_SUSPENDED,
                     SEGMENT_HELD,
+                    NODE_UNSUITABLE,
                     OFFSET_TRUNCATED,
                     OFFSET_OUT_OF_RANGE,
                     OFFSET_MISMATCH,

@@ -296,14 +296,15 @@ public final class NodeAssembly {
             RoutingService routing)
             implements ClusterAgent.LocalMember {
         @Override
-        public boolean onTick(boolean peerSuspectsStore) {
+        public boolean onTick(Duration delay, boolean peerSuspectsStore) {
+            boolean becameSlow = probes.recordSchedulingDelay(delay);
             host.onTick(ClusterAgent.TICK_INTERVAL, store.pollUploadFailure());
             clients.onTick();
             reads.onTick();
             StoreHealth previous = store.getHealth();
             StoreHealth previousLog = store.getLogHealth();
             store.onTick(peerSuspectsStore);
-            return store.getHealth() != previous || store.getLogHealth() != previousLog;
+            return becameSlow || store.getHealth() != previous || store.getLogHealth() != previousLog;
         }
 
         @Override

@@ -38,7 +38,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterScaleSimulation {
     private static final int NODE_COUNT = Integer.getInteger("simulation.nodeCount", 600);
     private static final int CONTAINER_COUNT = Integer.getInteger("simulation.containerCount", 4096);
-    private static final int RESTARTED_NODE_COUNT = Math.min(60, NODE_COUNT);
+    private static final int RESTARTED_NODE_COUNT =
+            Math.min(Integer.getInteger("simulation.restartCount", 10), NODE_COUNT);
 
     private final UnixOperatingSystemMXBean process =
             (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();

@@ -307,7 +307,7 @@ class ProtocolTest {
         AdminClient admin = cluster.getClient().getAdmin();
 
         assertThatThrownBy(admin.moveContainer(0, "absent")::join).hasMessageContaining("no live node has the id");
-        assertThatThrownBy(admin.drainNode("node-0")::join).hasMessageContaining("no live node can accept");
+        assertThatThrownBy(admin.drainNode("node-0")::join).hasMessageContaining("no other node can take");
     }
 
     @Test

@@ -22,9 +22,6 @@ import java.util.function.Supplier;
  * {@link CoordinationException} if it does not complete.
  */
 public final class ClusterOperations {
-    /** How long a new owner serves before a move that waited for it starts. Opening a writer takes two round trips to the store. */
-    private static final Duration BACKLOG_DRAIN_TIME = Duration.ofSeconds(1);
-
     private static final Duration REOPEN_TIMEOUT = Duration.ofSeconds(10);
 
     private final Coordinator coordinator;
@@ -36,28 +33,22 @@ public final class ClusterOperations {
     /** Hands a container off to {@code targetNodeId}, pins it there, and returns when that node serves it. */
     public void moveContainer(int containerId, String targetNodeId, OptionalLong expectedEpoch) {
         MemberEntry member = coordinator.getView().getLiveMember(targetNodeId);
-        if (member.getDraining()) {
-            throw new NodeNotFoundException("node " + targetNodeId + " is draining and accepts no container");
-        }
-        if (member.getExclusion() == Exclusion.SLOW) {
-            throw new NodeNotFoundException("node " + targetNodeId + " is excluded as slow and accepts no container");
-        }
+        checkTarget(member);
         long target = member.getMember().getIncarnation();
         String description = "move of container " + containerId + " to node " + targetNodeId;
         Supplier<ClusterView> settledView =
                 () -> coordinator.awaitCompletion(description, view -> isSettled(view.getContainer(containerId)));
-        if (!isSettled(coordinator.getView().getContainer(containerId))) {
-            // Otherwise the requests that waited for one transition would also wait for this one, or for a faulty
-            // target.
-            var _ = settledView.get();
-            var _ = coordinator.awaitView(view -> !isSettled(view.getContainer(containerId)), BACKLOG_DRAIN_TIME);
-        }
         coordinator.updateAssignment(settledView, assignment -> {
             if (assignment.getContainers(containerId).getOwner() != target) {
                 checkVersion(
                         "container " + containerId,
                         expectedEpoch,
                         assignment.getContainers(containerId).getEpoch());
+                // The failover for which this move has waited may have been that of its target.
+                checkTarget(assignment.getMembersList().stream()
+                        .filter(entry -> entry.getLive() && entry.getMember().equals(member.getMember()))
+                        .findFirst()
+                        .orElseThrow(() -> new NodeUnsuitableException("node " + targetNodeId + " has failed")));
                 setTarget(assignment.getContainersBuilder(containerId), member.getMember());
             }
         });
@@ -136,9 +127,23 @@ public final class ClusterOperations {
         });
     }
 
+    private static void checkTarget(MemberEntry target) {
+        String node = "node " + target.getMember().getNodeId();
+        if (target.getDraining()) {
+            throw new NodeUnsuitableException(node + " is draining and accepts no container");
+        }
+        if (target.getExclusion() != Exclusion.NOT_EXCLUDED) {
+            throw new NodeUnsuitableException(node + " is excluded and accepts no container");
+        }
+        if (target.getSuspected()) {
+            throw new NodeUnsuitableException(
+                    node + " has recently failed to commit, and accepts no container during its backoff");
+        }
+    }
+
     private static void setTarget(ContainerEntry.Builder entry, Member target) {
         if (target.getFormatVersion() < entry.getFormatVersion()) {
-            throw new NodeNotFoundException("node %s has stored format %s, and the container needs format %s"
+            throw new NodeUnsuitableException("node %s has stored format %s, and the container needs format %s"
                     .formatted(target.getNodeId(), target.getFormatVersion(), entry.getFormatVersion()));
         }
         entry.setTarget(target.getIncarnation()).setPinned(true).setFormatVersion(target.getFormatVersion());

@@ -149,8 +149,11 @@ public final class ClusterView {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof ClusterView view
-                && version == view.version
+        return other instanceof ClusterView view && (view == this || hasSameContent(view));
+    }
+
+    private boolean hasSameContent(ClusterView view) {
+        return version == view.version
                 && assignment.equals(view.assignment)
                 && registrations.equals(view.registrations);
     }

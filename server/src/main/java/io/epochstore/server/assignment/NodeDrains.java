@@ -38,7 +38,7 @@ public final class NodeDrains {
             for (String drainedId : nodeIds) {
                 if (!hasDestination(
                         view, view.getLiveMember(drainedId).getMember().getIncarnation(), nodeIds)) {
-                    throw new NodeNotFoundException(describeMissingDestination(drainedId));
+                    throw new NodeUnsuitableException(describeMissingDestination(drainedId));
                 }
             }
             setDraining(assignment, nodeIds, true);
@@ -47,7 +47,7 @@ public final class NodeDrains {
         if (result.hasContainers(incarnation)) {
             throw isDraining(result, incarnation)
                     ? new CoordinationException("the drain is in effect, but " + describeMissingDestination(nodeId))
-                    : new NodeNotFoundException("the drain of node " + nodeId + " was undone");
+                    : new NodeUnsuitableException("the drain of node " + nodeId + " was undone");
         }
     }
 
@@ -57,7 +57,7 @@ public final class NodeDrains {
             var view =
                     new ClusterView(assignment.build(), 0, coordinator.getView().registrations());
             if (isExiting(view.getLiveMember(nodeId).toBuilder())) {
-                throw new NodeNotFoundException("node " + nodeId + " is exiting, so its drain cannot be undone");
+                throw new NodeUnsuitableException("node " + nodeId + " is exiting, so its drain cannot be undone");
             }
             checkDrainVersion(view, Set.of(nodeId), false, expectedVersion);
             setDraining(assignment, Set.of(nodeId), false);
@@ -132,6 +132,6 @@ public final class NodeDrains {
     }
 
     private static String describeMissingDestination(String nodeId) {
-        return "no live node can accept the containers of node " + nodeId;
+        return "no other node can take the containers of node " + nodeId;
     }
 }

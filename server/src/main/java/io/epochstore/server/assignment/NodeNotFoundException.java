@@ -1,6 +1,6 @@
 package io.epochstore.server.assignment;
 
-/** No live member can take the role that an operator's request needs. */
+/** No live member has the node id of an operator's request. */
 public final class NodeNotFoundException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

@@ -6,6 +6,7 @@ import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.server.assignment.EpochPositions;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What the controller knows of one container beyond its entry: its timers, load and last report. Not thread-safe. */
@@ -19,11 +20,12 @@ final class ContainerHistory {
     private static final Duration CATCH_UP_PERIOD = Duration.ofSeconds(45);
 
     private final Timer catchUpPeriod = new Timer();
+    private final AppendArrivals arrivals = new AppendArrivals();
     private long target = NO_MEMBER;
     private boolean pinned;
 
     /** When a handoff last began or ended, or the container was pinned. */
-    private long transitionNanos;
+    private OptionalLong transitionNanos = OptionalLong.empty();
 
     /** The last report of the latest owner. It outlives that owner, as the hint for its successor. */
     private @Nullable HostedContainer latestReport;
@@ -32,25 +34,26 @@ final class ContainerHistory {
 
     private record LoadSample(long owner, boolean ownerCongested, long loadBytesPerSecond) {}
 
-    ContainerHistory(long nowNanos) {
-        this.transitionNanos = nowNanos - HANDOFF_TIMEOUT.toNanos();
+    AppendArrivals getArrivals() {
+        return arrivals;
     }
 
-    void recordReport(HostedContainer report) {
+    void recordReport(long member, HostedContainer report, long nowNanos) {
         if (report.getState() == HostedContainer.State.SERVING
                 && (latestReport == null
                         || EpochPositions.ORDER.compare(report.getPosition(), latestReport.getPosition()) >= 0)) {
             latestReport = report;
+            arrivals.recordSample(member, report.getAppendCount(), nowNanos);
         }
     }
 
     /** Removes an expired pin or handoff target from {@code entry}. */
     void applyTimeouts(ContainerEntry.Builder entry, long nowNanos) {
         if (entry.getTarget() != target || (entry.getPinned() && !pinned)) {
-            transitionNanos = nowNanos;
+            transitionNanos = OptionalLong.of(nowNanos);
         } else if (target != NO_MEMBER && hasElapsed(HANDOFF_TIMEOUT, nowNanos)) {
             entry.clearTarget();
-            transitionNanos = nowNanos;
+            transitionNanos = OptionalLong.of(nowNanos);
         } else if (hasElapsed(PIN_TIMEOUT, nowNanos)) {
             entry.setPinned(false);
         }
@@ -89,7 +92,7 @@ final class ContainerHistory {
     }
 
     private boolean hasElapsed(Duration duration, long nowNanos) {
-        return nowNanos - transitionNanos >= duration.toNanos();
+        return transitionNanos.isEmpty() || nowNanos - transitionNanos.getAsLong() >= duration.toNanos();
     }
 
     /** Forgets a report that predates the latest accepted restore. */

@@ -2,25 +2,27 @@ package io.epochstore.server.controller;
 
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Sets;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
-import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.health.HealthPolicy;
 import io.epochstore.server.heartbeat.PeerHealth;
 import io.epochstore.server.placement.ContainerPlacement;
+import io.epochstore.server.placement.MemberPlacement;
 import io.epochstore.server.placement.Placement;
 import io.epochstore.server.placement.Uptime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongFunction;
 
 /**
  * Computes the next assignment from the current one and the members' heartbeats. Not thread-safe; does no I/O.
@@ -43,75 +45,75 @@ final class Controller {
     private final MembershipPolicy membership = new MembershipPolicy();
     private final Election election = new Election(membership);
 
-    /** Indexed by container id. */
-    private final List<ContainerHistory> containers = new ArrayList<>();
-
-    private final ProgressPolicy progress = new ProgressPolicy();
+    private final ContainerReports reports = new ContainerReports();
+    private final ProgressPolicy progress =
+            new ProgressPolicy(containerId -> reports.getHistory(containerId).getArrivals());
     private final Timer weightRecovery = new Timer();
     private final Timer joinQuietPeriod = new Timer();
     private final Timer registrationQuietPeriod = new Timer();
     private final Timer coldStartTimeout = new Timer();
     private final Timer balancingPause = new Timer();
-    private Set<Long> registeredMembers = Set.of();
+    private Map<Long, Member> registrations = Map.of();
+
+    /** The last assignment that a pass over all containers left unchanged, and the members as placement then saw them. */
+    private Assignment settledAssignment = Assignment.getDefaultInstance();
+
+    private Map<Long, MemberPlacement> settledPlacements = Map.of();
 
     Controller(long self) {
         this.self = self;
     }
 
-    /** Returns the assignment to write, which names this member as controller, or empty if no change is due. */
-    Optional<Assignment> planAssignment(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
-        observeCluster(view, peers, nowNanos);
-        var cluster = new Observation(self, view, peers, nowNanos);
+    long getSelf() {
+        return self;
+    }
+
+    /**
+     * Keeps a member ready to succeed the controller, with takeover hints and failure histories. Must precede each other use
+     * of {@code cluster}. Takes time in proportion to {@code monitoredPeers} and their new reports, unless the view has changed.
+     */
+    void observeCluster(Observation cluster, Collection<Long> monitoredPeers) {
+        observeRegistrations(cluster.view(), cluster.nowNanos());
+        membership.observeMembers(cluster, monitoredPeers);
+        election.observeController(cluster);
+        List<Long> members = new ArrayList<>(monitoredPeers);
+        members.add(self);
+        reports.readHeartbeats(cluster, members);
+    }
+
+    /**
+     * Returns the assignment to write, which names this member as controller, or empty if no change is due. While the cluster is
+     * settled, it visits the containers only once in each {@link HealthPolicy#RECOVERY_INTERVAL}, for their loads and timeouts.
+     */
+    Optional<Assignment> planAssignment(Observation cluster) {
+        ClusterView view = cluster.view();
+        long nowNanos = cluster.nowNanos();
         Assignment.Builder next = view.assignment().toBuilder().setController(self);
         membership.updateMembers(next, cluster);
         var members = new LiveMembers(next, membership, cluster);
-        clearFinalPositionsAfterCrash(view, next, members);
-        UpgradePolicy.raiseFormats(next, cluster);
-        applyReports(next, members, cluster);
-        UpgradePolicy.revokeUnreadableContainers(next, members, cluster);
-        applyTimeouts(next, nowNanos);
-        if (isColdStartPending(view, members, nowNanos)) {
-            balancingPause.extendDeadline(SETTLING_PERIOD, nowNanos);
-        } else {
-            progress.updateTrials(next, members, cluster);
-            members.updateHealths(weightRecovery.pollInterval(HealthPolicy.RECOVERY_INTERVAL, nowNanos));
-            placeContainers(next, members, cluster);
+        boolean coldStartPending = isColdStartPending(view, members, nowNanos);
+        boolean recoveryDue =
+                !coldStartPending && weightRecovery.pollInterval(HealthPolicy.RECOVERY_INTERVAL, nowNanos);
+        if (!coldStartPending && !recoveryDue && isSettled(next, members, cluster)) {
+            return Optional.empty();
         }
-        UpgradePolicy.raiseFormats(next, cluster);
-        refreshChangedEntries(view, next);
-        return Optional.of(next.build()).filter(planned -> !planned.equals(view.assignment()));
-    }
 
-    /** Keeps a member ready to succeed the controller, with takeover hints and failure histories. */
-    void observeCluster(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
-        var cluster = new Observation(self, view, peers, nowNanos);
-        observeRegistrations(view, nowNanos);
-        observeMembers(cluster);
-        while (containers.size() < view.assignment().getContainersCount()) {
-            containers.add(new ContainerHistory(nowNanos));
-        }
-        containers.forEach(
-                history -> history.applyRestoreCount(view.assignment().getRestoreCount()));
-        for (MemberEntry entry : view.getLiveMembers()) {
-            long member = entry.getMember().getIncarnation();
-            for (HostedContainer report : cluster.getReports(member)) {
-                containers.get(report.getContainerId()).recordReport(report);
-            }
-        }
+        // The check of a settled cluster may have changed the healths.
+        membership.updateMembers(next, cluster);
+        return planContainers(next, new LiveMembers(next, membership, cluster), cluster, coldStartPending, recoveryDue);
     }
 
     /** Records when the latest process registered. This member may call it before it has sent a heartbeat. */
     void observeRegistrations(ClusterView view, long nowNanos) {
-        if (!registeredMembers.containsAll(view.registrations().keySet())) {
+        if (!view.registrations().equals(registrations)
+                && !registrations.keySet().containsAll(view.registrations().keySet())) {
             registrationQuietPeriod.extendDeadline(JOIN_QUIET_PERIOD, nowNanos);
         }
-        registeredMembers = Set.copyOf(view.registrations().keySet());
+        registrations = ImmutableMap.copyOf(view.registrations());
     }
 
     /** Returns whether this member, which is not the controller, may replace the controller. */
-    boolean mayClaim(ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
-        var cluster = new Observation(self, view, peers, nowNanos);
-        observeMembers(cluster);
+    boolean mayClaim(Observation cluster) {
         return election.mayClaim(cluster);
     }
 
@@ -120,9 +122,49 @@ final class Controller {
         return membership.mayBeInCrashLoop(member, nowNanos);
     }
 
-    private void observeMembers(Observation cluster) {
-        membership.observeMembers(cluster);
-        election.observeController(cluster);
+    /** Returns whether a pass over the containers would change nothing, apart from loads and timeouts. Visits no container. */
+    private boolean isSettled(Assignment.Builder next, LiveMembers members, Observation cluster) {
+        if (reports.hasUnsettledReport()
+                || progress.hasTrials()
+                || !cluster.view().assignment().equals(settledAssignment)) {
+            return false;
+        }
+        members.updateHealths(/* recoveryDue= */ false);
+        return next.build().equals(settledAssignment) && members.getPlacements().equals(settledPlacements);
+    }
+
+    private Optional<Assignment> planContainers(
+            Assignment.Builder next,
+            LiveMembers members,
+            Observation cluster,
+            boolean coldStartPending,
+            boolean recoveryDue) {
+        ClusterView view = cluster.view();
+        long nowNanos = cluster.nowNanos();
+        clearFinalPositionsAfterCrash(view, next, members);
+        UpgradePolicy.raiseFormats(next, cluster);
+        applyReports(next, members, cluster);
+        UpgradePolicy.revokeUnreadableContainers(next, members, cluster);
+        applyTimeouts(next, nowNanos);
+        if (coldStartPending) {
+            balancingPause.extendDeadline(SETTLING_PERIOD, nowNanos);
+        } else {
+            progress.updateTrials(next, members, cluster);
+            members.updateHealths(recoveryDue);
+            settledPlacements = members.getPlacements();
+            placeContainers(next, members, cluster);
+        }
+        UpgradePolicy.raiseFormats(next, cluster);
+        refreshChangedEntries(view, next);
+
+        Assignment planned = next.build();
+        boolean changed = !planned.equals(view.assignment());
+        boolean settled = !changed
+                && !balancingPause.isRunning(nowNanos)
+                && planned.getContainersList().stream()
+                        .allMatch(entry -> ContainerEntries.isSettledOn(entry, entry.getOwner()));
+        settledAssignment = settled ? view.assignment() : Assignment.getDefaultInstance();
+        return Optional.of(planned).filter(_ -> changed);
     }
 
     /** A failed member may have served a later epoch that it never reported, so no recorded position is known to be final. */
@@ -172,8 +214,8 @@ final class Controller {
             if (entry.getTarget() != NO_MEMBER && entry.getPinned()) {
                 balancingPause.extendDeadline(SETTLING_PERIOD, nowNanos);
             }
-            containers.get(containerId).applyTimeouts(entry, nowNanos);
-            if (containers.get(containerId).isHandoffSlow(nowNanos)) {
+            reports.getHistory(containerId).applyTimeouts(entry, nowNanos);
+            if (reports.getHistory(containerId).isHandoffSlow(nowNanos)) {
                 balancingPause.extendDeadline(SLOW_HANDOFF_BACKOFF, nowNanos);
             }
         }
@@ -194,7 +236,7 @@ final class Controller {
             balancingPause.clear();
         }
         boolean allJoined = !registrationQuietPeriod.isRunning(nowNanos)
-                && members.getIncarnations().containsAll(registeredMembers);
+                && members.getIncarnations().containsAll(registrations.keySet());
         if (allJoined || !joinQuietPeriod.isRunning(nowNanos)) {
             coldStartTimeout.clear();
         } else if (!coldStartTimeout.isStarted()
@@ -207,7 +249,7 @@ final class Controller {
 
     private void placeContainers(Assignment.Builder next, LiveMembers members, Observation cluster) {
         List<ContainerPlacement> current = createPlacements(next, members, cluster);
-        for (ContainerPlacement placement : Placement.planPlacement(current, members.getPlacements())) {
+        for (ContainerPlacement placement : Placement.planPlacement(current, settledPlacements)) {
             ContainerEntry.Builder entry = next.getContainersBuilder(placement.containerId());
             // A failed target may have fenced the owner and drawn its clients away, so the owner must reopen.
             boolean targetFailed =
@@ -230,7 +272,7 @@ final class Controller {
         for (ContainerEntry.Builder entry : next.getContainersBuilderList()) {
             int containerId = placements.size();
             long owner = entry.getOwner();
-            ContainerHistory history = containers.get(containerId);
+            ContainerHistory history = reports.getHistory(containerId);
             long load = BASE_LOAD_BYTES_PER_SECOND
                     + history.estimateLoad(entry, members.mayHaveBacklog(owner), unserved.contains(owner), nowNanos);
             boolean movable =
@@ -245,7 +287,7 @@ final class Controller {
     private void refreshChangedEntries(ClusterView view, Assignment.Builder next) {
         for (int containerId = 0; containerId < next.getContainersCount(); containerId++) {
             if (!next.getContainers(containerId).equals(view.getContainer(containerId))) {
-                containers.get(containerId).refreshEntry(next.getContainersBuilder(containerId));
+                reports.getHistory(containerId).refreshEntry(next.getContainersBuilder(containerId));
             }
         }
     }

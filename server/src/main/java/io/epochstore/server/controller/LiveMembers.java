@@ -18,6 +18,7 @@ import io.epochstore.server.placement.MemberPlacement;
 import io.epochstore.server.placement.Uptime;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,7 +36,10 @@ final class LiveMembers {
     private final ProbeComparison probes;
     private final Map<Long, MemberEntry.Builder> entries = new LinkedHashMap<>();
     private final Set<Long> suspects = new HashSet<>();
-    private final Set<Long> stalledMembers = new HashSet<>();
+    private final Map<Long, Exclusion> faultsByMember = new HashMap<>();
+
+    /** The members whose exclusion, and thus whose backoff, ends in this assignment. They share the load of its failovers. */
+    private final Set<Long> readmittedMembers = new HashSet<>();
 
     /** The members that lack a token or a grant that another has. */
     private final Set<Long> refusingMembers;
@@ -115,6 +119,22 @@ final class LiveMembers {
         return isFaultLocal(member, this::isFailedOrWaiting);
     }
 
+    /** Returns whether the store and the network work for most other members, so that only clients can have left {@code member}. */
+    boolean mayHaveLostClients(long member) {
+        return !cluster.getHealth(member).isWaitingForStore()
+                && membership.getFailoverDelay(Suspicion.SILENCE, cluster).isZero()
+                && isFaultLocal(member, this::isImpaired);
+    }
+
+    /** Returns whether {@code member} receives no append, while at least half of the other members do. */
+    boolean isOnlyIdleMember(long member) {
+        return !receivesAppends(member)
+                && 2
+                                * selectMembers(other -> receivesAppends(other) && !isImpaired(other))
+                                        .size()
+                        >= entries.size() - 1;
+    }
+
     /** Returns whether {@code member} does not see or complete all that clients offer, so that its load is too low. */
     boolean hasUnservedDemand(long member) {
         return (reportedMembers.contains(member) || cluster.getHealth(member).isStalled())
@@ -126,15 +146,18 @@ final class LiveMembers {
         suspects.add(member);
     }
 
-    /** Records that a container stalled on {@code member} and works on another. If it {@code mayWork}, it keeps its containers. */
-    void recordStall(long member, boolean mayWork) {
+    /** Records that a container had {@code fault} on {@code member}, and works on another. If it {@code mayWork}, it keeps its containers. */
+    void recordFault(long member, Exclusion fault, boolean mayWork) {
         if (!entries.containsKey(member) || getHealth(member).isExcluded()) {
             return;
         }
-        if (!mayWork && !getOtherDestinations(member).isEmpty()) {
-            stalledMembers.add(member);
-        } else if (!getState(member).isInBackoffAfterStall(member, cluster.nowNanos())) {
-            getState(member).recordFault(Exclusion.STALLED, cluster.nowNanos());
+        boolean keepsContainers = mayWork || (fault == Exclusion.UNUSABLE && receivesAppends(member));
+        if (!keepsContainers && !getOtherDestinations(member).isEmpty()) {
+            faultsByMember.put(member, fault);
+        } else if (fault == Exclusion.STALLED
+                ? !getState(member).isInBackoffAfterStall(member, cluster.nowNanos())
+                : keepsContainers) {
+            getState(member).recordFault(fault, cluster.nowNanos());
         }
     }
 
@@ -144,23 +167,36 @@ final class LiveMembers {
                 .map(member -> new HealthPolicy.Input(
                         member,
                         getHealth(member),
-                        probes.computeScorePercent(cluster.getHealth(member)),
+                        computeScorePercent(member),
                         findFault(member),
                         getStatus(member),
                         getFormatVersion(member)))
                 .toList();
-        HealthPolicy.planHealth(inputs, membership.countFailedNodes(), recoveryDue)
-                .forEach((member, health) -> health.writeTo(getEntry(member)));
+        Set<String> nodeIds = entries.values().stream()
+                .map(entry -> entry.getMember().getNodeId())
+                .collect(Collectors.toSet());
+        HealthPolicy.planHealth(inputs, membership.countFailedNodes(nodeIds, cluster.nowNanos()), recoveryDue)
+                .forEach((member, health) -> {
+                    if (getHealth(member).isExcluded() && !health.isExcluded()) {
+                        readmittedMembers.add(member);
+                    }
+                    health.writeTo(getEntry(member))
+                            .setSuspected(suspects.contains(member)
+                                    || getState(member).mayFailCommits(member, cluster.nowNanos()));
+                });
+    }
+
+    /** A new controller has no heartbeats yet, which must not turn a drain into a failover. */
+    private int computeScorePercent(long member) {
+        PeerHealth health = cluster.getHealth(member);
+        return health.isAlive() || !isDraining(member) ? probes.computeScorePercent(health) : MemberHealth.FULL_PERCENT;
     }
 
     private Exclusion findFault(long member) {
         if (hasWrongReads(member)) {
             return Exclusion.WRONG_READS;
         }
-        if (stalledMembers.contains(member)) {
-            return Exclusion.STALLED;
-        }
-        return isUnusable(member) ? Exclusion.UNUSABLE : Exclusion.NOT_EXCLUDED;
+        return faultsByMember.getOrDefault(member, isUnusable(member) ? Exclusion.UNUSABLE : Exclusion.NOT_EXCLUDED);
     }
 
     private HealthPolicy.Status getStatus(long member) {
@@ -231,7 +267,7 @@ final class LiveMembers {
             return Availability.STALLED;
         }
         if (!cluster.reachesZooKeeper(member)
-                || getState(member).isInBackoff(member, cluster.nowNanos())
+                || (getState(member).isInBackoff(member, cluster.nowNanos()) && !readmittedMembers.contains(member))
                 || health.isFailed()
                 || probes.hasPausedOnce(health)
                 || health.hasStoreHealth(StoreHealth.UNREACHABLE)

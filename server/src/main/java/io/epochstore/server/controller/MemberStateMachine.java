@@ -137,6 +137,22 @@ final class MemberStateMachine {
         return state == State.FAILED || (state == State.JOINING && predecessorState == State.FAILED);
     }
 
+    /** Returns whether the cluster lacks this node's capacity if it is not live: it was in service recently, and was not drained. */
+    boolean isMissed(long nowNanos) {
+        return state == State.LIVE || state == State.EXCLUDED || (hasFailed() && !isHistoryExpired(nowNanos));
+    }
+
+    boolean isCurrentProcess(long member) {
+        return member == incarnation;
+    }
+
+    /** Returns whether {@code member} is in the backoff of a fault that its probes need not show. */
+    boolean mayFailCommits(long member, long nowNanos) {
+        return isInBackoffAfterStall(member, nowNanos)
+                || (member == incarnation && state == State.FAILED && lastSuspicion == Suspicion.STORE_FAILURE)
+                || (member == incarnation && wasFalselySuspected(Suspicion.STORE_FAILURE, nowNanos));
+    }
+
     /** Returns whether {@code member}, a process with this node id, must receive no container. */
     boolean isInBackoff(long member, long nowNanos) {
         return member == incarnation

@@ -14,8 +14,11 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The rules for admitting, failing and removing members. Not thread-safe. */
@@ -27,15 +30,18 @@ final class MembershipPolicy {
     private static final Duration SHARED_FAULT_DELAY = Duration.ofSeconds(15);
 
     private final Map<String, MemberStateMachine> statesByNodeId = new HashMap<>();
+    private final Set<Long> suspectedMembers = new TreeSet<>();
+    private Assignment observedAssignment = Assignment.getDefaultInstance();
 
     MemberStateMachine getState(Member member) {
         return statesByNodeId.computeIfAbsent(member.getNodeId(), _ -> new MemberStateMachine());
     }
 
-    /** Returns how many nodes have recently failed and not returned. */
-    int countFailedNodes() {
-        return (int) statesByNodeId.values().stream()
-                .filter(MemberStateMachine::hasFailed)
+    /** Returns how many nodes have recently failed and not returned, including those that {@code liveNodeIds} has just lost. */
+    int countFailedNodes(Set<String> liveNodeIds, long nowNanos) {
+        return (int) statesByNodeId.entrySet().stream()
+                .filter(state -> !liveNodeIds.contains(state.getKey()))
+                .filter(state -> state.getValue().isMissed(nowNanos))
                 .count();
     }
 
@@ -58,9 +64,29 @@ final class MembershipPolicy {
                 : Duration.ZERO;
     }
 
-    /** Advances the state machines. Every member calls this, so an election keeps them. */
-    void observeMembers(Observation cluster) {
+    /**
+     * Advances the state machines. Every member calls this, so an election keeps them. Unless the assignment has changed, it
+     * visits only the observer and {@code monitoredPeers}.
+     */
+    void observeMembers(Observation cluster, Collection<Long> monitoredPeers) {
+        if (!cluster.view().assignment().equals(observedAssignment)) {
+            applyAssignment(cluster);
+        }
+        Set<Long> members = new LinkedHashSet<>(monitoredPeers);
+        members.add(cluster.self());
+        members.addAll(suspectedMembers);
+        suspectedMembers.clear();
+        for (long member : members) {
+            cluster.view()
+                    .findEntry(member)
+                    .filter(entry -> getState(entry.getMember()).isCurrentProcess(member))
+                    .ifPresent(entry -> recordHealth(entry, cluster));
+        }
+    }
+
+    private void applyAssignment(Observation cluster) {
         Assignment assignment = cluster.view().assignment();
+        observedAssignment = assignment;
         long nowNanos = cluster.nowNanos();
         Map<String, MemberEntry> entries = new LinkedHashMap<>();
         for (MemberEntry entry : assignment.getMembersList()) {
@@ -70,7 +96,6 @@ final class MembershipPolicy {
         long entryNanos = statesByNodeId.isEmpty() ? nowNanos - MemberStateMachine.WARMUP_PERIOD.toNanos() : nowNanos;
         for (MemberEntry entry : entries.values()) {
             getState(entry.getMember()).applyEntry(entry, entryNanos);
-            recordHealth(entry, cluster);
         }
         statesByNodeId.forEach((nodeId, state) -> {
             if (!entries.containsKey(nodeId)) {
@@ -163,6 +188,9 @@ final class MembershipPolicy {
             current = Suspicion.STORE_FAILURE;
         }
         state.recordSuspicion(current, cluster.nowNanos());
+        if (current != Suspicion.NONE) {
+            suspectedMembers.add(entry.getMember().getIncarnation());
+        }
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.epochstore.server.controller;
 
+import com.google.common.base.Suppliers;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntryOrBuilder;
@@ -11,11 +12,48 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** What the member {@code self} knows of its cluster at one instant. It is the only input of every decision. */
-record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
+/**
+ * What the member {@code self} knows of its cluster at one instant. It is the only input of every decision. Each value that
+ * depends on all members is computed once.
+ */
+final class Observation {
     /** The oldest stored format from which an upgrade is rolling. */
     private static final int OLDEST_ROLLING_FORMAT = 5;
+
+    private final long self;
+    private final ClusterView view;
+    private final LongFunction<PeerHealth> peers;
+    private final long nowNanos;
+    private final Supplier<ProbeComparison> probes =
+            Suppliers.memoize(() -> new ProbeComparison(streamLiveHealths().toList()));
+    private final Supplier<Boolean> storeVerified = memoizeMatch(health -> health.hasStoreHealth(StoreHealth.VERIFIED));
+    private final Supplier<Boolean> logVerified =
+            memoizeMatch(health -> health.heartbeat().getLogHealth() == StoreHealth.VERIFIED);
+    private final Supplier<Boolean> storeReached =
+            memoizeMatch(health -> !health.isFailed() && !health.hasStoreHealth(StoreHealth.UNREACHABLE));
+
+    Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, long nowNanos) {
+        this.self = self;
+        this.view = view;
+        this.peers = peers;
+        this.nowNanos = nowNanos;
+    }
+
+    long self() {
+        return self;
+    }
+
+    ClusterView view() {
+        return view;
+    }
+
+    long nowNanos() {
+        return nowNanos;
+    }
 
     /** Returns an observation of the live members that stays unchanged, and that any thread may read. */
     Observation copyHealths() {
@@ -39,8 +77,7 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
 
     /** Returns the comparison of the live members' probes. */
     ProbeComparison compareProbes() {
-        return new ProbeComparison(
-                view.getLiveMembers().stream().map(this::getHealth).toList());
+        return probes.get();
     }
 
     /** Returns the containers that {@code member} reports, except for instances that predate an accepted restore. */
@@ -55,10 +92,7 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
     /** Returns whether a live member has just read from and written to every bucket, or to a log that {@code member} lacks. */
     boolean isStoreFailureLocal(Member member) {
         boolean lacksLog = getHealth(member.getIncarnation()).heartbeat().getLogHealth() == StoreHealth.UNREACHABLE;
-        return view.getLiveMembers().stream()
-                .map(this::getHealth)
-                .anyMatch(health -> health.hasStoreHealth(StoreHealth.VERIFIED)
-                        || (lacksLog && health.heartbeat().getLogHealth() == StoreHealth.VERIFIED));
+        return storeVerified.get() || (lacksLog && logVerified.get());
     }
 
     /** Returns whether {@code member} lacks a bucket, unless it can commit appends and every live member lacks one too. */
@@ -66,10 +100,7 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
         PeerHealth health = getHealth(member.getIncarnation());
         StoreHealth logHealth = health.heartbeat().getLogHealth();
         return health.hasStoreHealth(StoreHealth.UNREACHABLE)
-                && ((logHealth != StoreHealth.VERIFIED && logHealth != StoreHealth.REACHABLE)
-                        || view.getLiveMembers().stream()
-                                .map(this::getHealth)
-                                .anyMatch(peer -> !peer.isFailed() && !peer.hasStoreHealth(StoreHealth.UNREACHABLE)));
+                && ((logHealth != StoreHealth.VERIFIED && logHealth != StoreHealth.REACHABLE) || storeReached.get());
     }
 
     /** Returns whether {@code member} cannot read what the observer writes. */
@@ -97,5 +128,13 @@ record Observation(long self, ClusterView view, LongFunction<PeerHealth> peers, 
                         || view.registrations().values().stream()
                                 .anyMatch(other ->
                                         other.getNodeId().equals(member.getNodeId()) && !other.equals(member)));
+    }
+
+    private Supplier<Boolean> memoizeMatch(Predicate<PeerHealth> predicate) {
+        return Suppliers.memoize(() -> streamLiveHealths().anyMatch(predicate));
+    }
+
+    private Stream<PeerHealth> streamLiveHealths() {
+        return view.getLiveMembers().stream().map(this::getHealth);
     }
 }

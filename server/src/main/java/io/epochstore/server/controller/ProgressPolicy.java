@@ -4,6 +4,7 @@ import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
+import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.heartbeat.PeerHealth;
@@ -13,17 +14,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
- * Moves the containers that stall on a member whose probes may succeed, as after a defect or a fault of some keys. Not thread-safe.
+ * Moves the containers that make no progress on a member whose probes may succeed: after a defect, a fault of some keys, or one
+ * between the member and clients that do not report it. Not thread-safe.
  *
- * <p>A stall does not show whether the owner or the container's objects are the cause. So the container is moved once, as a
- * <em>trial</em>. If it then makes progress, the fault was the previous owner's.
+ * <p>That does not show whether the owner, the container's objects or its clients are the cause. So the container is moved once,
+ * as a <em>trial</em>. If it then makes progress, the fault was the previous owner's.
  */
 final class ProgressPolicy {
-    /** Ends a trial in which no append arrives. */
-    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(3);
-
+    private final IntFunction<AppendArrivals> arrivals;
     private final Map<Integer, Trial> trialsByContainer = new TreeMap<>();
 
     /** After a fault that most members had, their retries succeed at different times. */
@@ -35,7 +36,21 @@ final class ProgressPolicy {
      * @param suspectMayWork whether the suspect keeps its other containers in any case, since the evidence is weak
      * @param idleTimeout ends a trial in which no append arrives
      */
-    private record Trial(long suspect, boolean needsAppend, boolean suspectMayWork, Timer idleTimeout) {}
+    private record Trial(
+            long suspect, Exclusion fault, boolean needsAppend, boolean suspectMayWork, Timer idleTimeout) {
+        static Trial ofStall(long suspect, boolean needsAppend, boolean suspectMayWork) {
+            return new Trial(suspect, Exclusion.STALLED, needsAppend, suspectMayWork, new Timer());
+        }
+    }
+
+    ProgressPolicy(IntFunction<AppendArrivals> arrivals) {
+        this.arrivals = arrivals;
+    }
+
+    /** Returns whether a trial awaits its result. */
+    boolean hasTrials() {
+        return !trialsByContainer.isEmpty();
+    }
 
     /** Concludes and starts trials. A container that it leaves without an owner in {@code next} must be placed. */
     void updateTrials(Assignment.Builder next, LiveMembers members, Observation cluster) {
@@ -51,6 +66,7 @@ final class ProgressPolicy {
         for (long member : members.getIncarnations()) {
             startTrialsOfFailedHandoffs(next, member, cluster);
             failOverStalledContainers(next, member, members, cluster);
+            handOffStoppedContainer(next, member, members, cluster);
             handOffOverdueCheckpoints(next, member, members, cluster);
         }
         trialsByContainer.values().forEach(trial -> members.addSuspect(trial.suspect()));
@@ -62,9 +78,9 @@ final class ProgressPolicy {
         if (report.getWaitMillis() >= PeerHealth.STALL_TIMEOUT.toMillis()) {
             // Only stalls on two different owners show that the container is the cause. Otherwise it needs another
             // trial.
-            return owner == trial.suspect()
+            return owner == trial.suspect() || trial.fault() != Exclusion.STALLED
                     ? Optional.empty()
-                    : Optional.of(new Trial(NO_MEMBER, true, false, new Timer()));
+                    : Optional.of(Trial.ofStall(NO_MEMBER, true, false));
         }
         if (report.getState() == HostedContainer.State.FAILED && report.getWaitMillis() == 0) {
             return Optional.empty(); // The container is damaged.
@@ -75,10 +91,10 @@ final class ProgressPolicy {
             return Optional.of(trial);
         }
         if (owner != trial.suspect() && (report.getAppendCount() > 0 || !trial.needsAppend())) {
-            members.recordStall(trial.suspect(), trial.suspectMayWork());
+            members.recordFault(trial.suspect(), trial.fault(), trial.suspectMayWork());
             return Optional.empty();
         }
-        return Optional.of(trial).filter(_ -> !trial.idleTimeout().pollExpired(IDLE_TIMEOUT, nowNanos));
+        return Optional.of(trial).filter(_ -> !trial.idleTimeout().pollExpired(AppendArrivals.STOP_TIMEOUT, nowNanos));
     }
 
     /** An owner that has handed off reopens only without a target, so a drain must not choose {@code target} again at once. */
@@ -93,7 +109,7 @@ final class ProgressPolicy {
                             .findContainer(containerId)
                             .filter(own -> own.getState() == HostedContainer.State.SERVING)
                             .isEmpty()) {
-                trialsByContainer.putIfAbsent(containerId, new Trial(target, false, true, new Timer()));
+                trialsByContainer.putIfAbsent(containerId, Trial.ofStall(target, false, true));
             }
         }
     }
@@ -128,8 +144,34 @@ final class ProgressPolicy {
                 entry.clearTarget();
             }
             boolean serving = report.getState() == HostedContainer.State.SERVING;
-            trialsByContainer.put(report.getContainerId(), new Trial(member, serving, false, new Timer()));
+            trialsByContainer.put(report.getContainerId(), Trial.ofStall(member, serving, false));
         }
+    }
+
+    /** Hands off one container whose steady appends have stopped. Its clients may just have finished, so nothing fails over. */
+    private void handOffStoppedContainer(
+            Assignment.Builder next, long member, LiveMembers members, Observation cluster) {
+        List<HostedContainer> reports = cluster.getReports(member);
+        List<Integer> stoppedIds = reports.stream()
+                .map(HostedContainer::getContainerId)
+                .filter(containerId -> arrivals.apply(containerId).hasStopped()
+                        && ContainerEntries.isSettledOn(next.getContainers(containerId), member))
+                .toList();
+        // Segments are hashed to containers, so clients that finish rarely leave exactly one member without appends.
+        boolean mostStopped = !stoppedIds.isEmpty() && stoppedIds.size() >= Math.min(2, reports.size());
+        boolean memberStopped = mostStopped && members.isOnlyIdleMember(member);
+        stoppedIds.stream()
+                .filter(containerId ->
+                        memberStopped || arrivals.apply(containerId).hasStoppedAtMove())
+                .findFirst()
+                .filter(_ -> members.mayHaveLostClients(member)
+                        && trialsByContainer.values().stream().noneMatch(trial -> trial.suspect() == member))
+                .ifPresent(containerId -> startHandoffTrial(
+                        next,
+                        containerId,
+                        new Trial(member, Exclusion.UNUSABLE, true, !memberStopped, new Timer()),
+                        members,
+                        cluster));
     }
 
     /**
@@ -144,19 +186,25 @@ final class ProgressPolicy {
                     && !trialsByContainer.containsKey(containerId)
                     && ContainerEntries.isSettledOn(next.getContainers(containerId), member)
                     && !cluster.getHealth(member).hasStoreHealth(StoreHealth.UNREACHABLE)) {
-                selectTarget(members.getAlternatives(member), cluster).ifPresent(target -> {
-                    next.getContainersBuilder(containerId).setTarget(target).setPinned(false);
-                    trialsByContainer.put(containerId, new Trial(member, true, true, new Timer()));
-                });
+                startHandoffTrial(next, containerId, Trial.ofStall(member, true, true), members, cluster);
             }
         }
     }
 
-    private static Optional<Long> selectTarget(List<Long> candidates, Observation cluster) {
-        return candidates.stream()
+    /** Prefers a target that clients are known to reach. A member with an overdue checkpoint has no memory for the container. */
+    private void startHandoffTrial(
+            Assignment.Builder next, int containerId, Trial trial, LiveMembers members, Observation cluster) {
+        long lastActiveOwner = arrivals.apply(containerId).getLastActiveOwner();
+        members.getAlternatives(trial.suspect()).stream()
                 .filter(member ->
                         cluster.getReports(member).stream().allMatch(report -> report.getCheckpointWaitMillis() == 0))
-                .min(Comparator.comparingLong(
-                        member -> cluster.getHealth(member).getLoadBytesPerSecond()));
+                .min(Comparator.comparing((Long member) -> member != lastActiveOwner)
+                        .thenComparing(
+                                member -> !cluster.getHealth(member).heartbeat().getReceivesAppends())
+                        .thenComparingLong(member -> cluster.getHealth(member).getLoadBytesPerSecond()))
+                .ifPresent(target -> {
+                    next.getContainersBuilder(containerId).setTarget(target).setPinned(false);
+                    trialsByContainer.put(containerId, trial);
+                });
     }
 }

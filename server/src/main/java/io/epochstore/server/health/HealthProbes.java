@@ -9,6 +9,7 @@ import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.ProbeResult;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.TaskScope;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,7 @@ public final class HealthProbes implements AutoCloseable {
 
     private static final byte[] PAYLOAD = createIncompressiblePayload();
 
+    private final SchedulingProbe scheduling = new SchedulingProbe();
     private final Supplier<List<Member>> peers;
     private final PeerTransfer transport;
     private final MonitoredBuckets buckets;
@@ -45,9 +47,8 @@ public final class HealthProbes implements AutoCloseable {
         this.environment = environment.withScheduler(tasks);
     }
 
-    /** Starts the probes, which run {@code onSlowProbe} whenever the sustained latency of one comes to exceed its tolerance. */
+    /** Starts the transfer probes, which run {@code onSlowProbe} whenever the sustained latency of one comes to exceed its tolerance. */
     public void start(Runnable onSlowProbe) {
-        startProbe(ProbeResult.Kind.SCHEDULING, new SchedulingProbe(environment), onSlowProbe);
         ImmutableMap.of(
                         ProbeResult.Kind.PEER,
                         new PeerEcho(peers, transport, ByteString.copyFrom(PAYLOAD), environment),
@@ -59,6 +60,14 @@ public final class HealthProbes implements AutoCloseable {
                         startProbe(kind, new TransferProbe(kind, transfer, environment), onSlowProbe));
     }
 
+    /** Records how late a periodic timer has fired, and returns whether the sustained delay has come to exceed its tolerance. Confined to one thread. */
+    public boolean recordSchedulingDelay(Duration delay) {
+        ProbeResult result = scheduling.addSample(delay);
+        ProbeResult previous = results.put(ProbeResult.Kind.SCHEDULING, result);
+        return ProbeComparison.exceedsTolerance(result)
+                && (previous == null || !ProbeComparison.exceedsTolerance(previous));
+    }
+
     public List<ProbeResult> getResults() {
         return List.copyOf(results.values());
     }
@@ -68,7 +77,7 @@ public final class HealthProbes implements AutoCloseable {
         tasks.cancel();
     }
 
-    private void startProbe(ProbeResult.Kind kind, Probe probe, Runnable onSlowProbe) {
+    private void startProbe(ProbeResult.Kind kind, TransferProbe probe, Runnable onSlowProbe) {
         tasks.start("health-probe", () -> {
             boolean wasSlow = false;
             while (true) {

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * lowest of the last samples. They span more than one interval, so every member has sampled a shared fault before any member
  * reports it as sustained.
  */
-final class TransferProbe implements Probe {
+final class TransferProbe {
     static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     /** The sample of a transfer that fails or exceeds {@link #TIMEOUT}. */
@@ -50,8 +50,8 @@ final class TransferProbe implements Probe {
                 : FAILURE_LATENCY;
     }
 
-    @Override
-    public Optional<ProbeResult> measureNextSample() {
+    /** Blocks until the next sample is due and complete. Returns the result of the recent samples, or empty if there is none. */
+    Optional<ProbeResult> measureNextSample() {
         environment.scheduler().sleep(nextDelay);
         long startNanos = environment.clock().nanoTime();
         Optional<Duration> latency = transfer.measureLatency();

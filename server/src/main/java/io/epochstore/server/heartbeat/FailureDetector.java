@@ -7,6 +7,7 @@ import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.grpc.Status;
 import java.net.ConnectException;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the health of peers from their heartbeats. Confined to its executor.
@@ -37,12 +40,18 @@ public final class FailureDetector {
     private final Set<Long> initiallySilentPeers = new HashSet<>();
     private int newPeerCountInTick;
 
+    /** The peers that other monitors have lost, or null after any change of a stream. */
+    private @Nullable Set<Long> confirmedLosses;
+
     /** Creates a detector that runs {@code onChange} when a peer's health or a state in its heartbeat may have changed. */
     public FailureDetector(HeartbeatTransport transport, HeartbeatRelay relay, Executor executor, Runnable onChange) {
         this.transport = transport;
         this.relay = relay;
         this.executor = executor;
-        this.onChange = onChange;
+        this.onChange = () -> {
+            confirmedLosses = null;
+            onChange.run();
+        };
     }
 
     /** Timeouts and unreachable networks are a {@link ConnectException} too, and only the message has the error code. */
@@ -68,6 +77,11 @@ public final class FailureDetector {
             return health;
         }
         return answer.<PeerHealth>map(PeerHealth.Alive::new).orElse(PeerHealth.Missing.UNKNOWN);
+    }
+
+    /** Returns the incarnations of the monitored peers, in ascending order. All others are {@code UNKNOWN}. */
+    public Set<Long> getMonitoredPeers() {
+        return Collections.unmodifiableSet(streams.keySet());
     }
 
     /** Returns whether any stream has recently delivered a heartbeat. */
@@ -103,6 +117,7 @@ public final class FailureDetector {
 
     /** Monitors only {@code peers}. New ones beyond {@code maxNewPeersPerTick} wait for a call in a later tick. */
     public void setMonitoredPeers(List<Member> peers, int maxNewPeersPerTick) {
+        confirmedLosses = null;
         Set<Long> obsolete = new HashSet<>(streams.keySet());
         for (Member peer : peers) {
             if (!obsolete.remove(peer.getIncarnation()) && newPeerCountInTick < maxNewPeersPerTick) {
@@ -123,6 +138,7 @@ public final class FailureDetector {
 
     public void onTick() {
         newPeerCountInTick = 0;
+        confirmedLosses = null;
         streams.forEach((incarnation, stream) -> {
             stream.onTick();
             if (stream.isLost()) {
@@ -134,13 +150,21 @@ public final class FailureDetector {
         });
     }
 
-    /** Two monitors on the smaller side of a partition would agree about everyone else, so they do not count. */
     private boolean isLostByAnotherMonitor(long incarnation) {
+        if (confirmedLosses == null) {
+            confirmedLosses = collectConfirmedLosses();
+        }
+        return confirmedLosses.contains(incarnation);
+    }
+
+    /** Two monitors on the smaller side of a partition would agree about everyone else, so they do not count. */
+    private Set<Long> collectConfirmedLosses() {
         List<StreamMonitor> working = getWorkingStreams();
-        return 2 * working.size() >= streams.size()
-                && working.stream()
-                        .anyMatch(other ->
-                                other.getHealth().heartbeat().getLostPeersList().contains(incarnation));
+        return 2 * working.size() < streams.size()
+                ? Set.of()
+                : working.stream()
+                        .flatMap(other -> other.getHealth().heartbeat().getLostPeersList().stream())
+                        .collect(Collectors.toSet());
     }
 
     private List<StreamMonitor> getWorkingStreams() {

@@ -15,7 +15,19 @@ public sealed interface PeerHealth {
     Duration STALL_TIMEOUT = Duration.ofSeconds(6);
 
     /** The peer sent {@code heartbeat} recently. */
-    record Alive(Heartbeat heartbeat) implements PeerHealth {}
+    record Alive(Heartbeat heartbeat, long loadBytesPerSecond, long maxWaitMillis) implements PeerHealth {
+        public Alive(Heartbeat heartbeat) {
+            this(
+                    heartbeat,
+                    heartbeat.getContainersList().stream()
+                            .mapToLong(HostedContainer::getLoadBytesPerSecond)
+                            .sum(),
+                    heartbeat.getContainersList().stream()
+                            .mapToLong(HostedContainer::getWaitMillis)
+                            .max()
+                            .orElse(0));
+        }
+    }
 
     /** Why there is no recent heartbeat. */
     enum Missing implements PeerHealth {
@@ -45,7 +57,7 @@ public sealed interface PeerHealth {
 
     /** Returns whether the peer is alive and reports one of {@code healths}. */
     default boolean hasStoreHealth(StoreHealth... healths) {
-        return this instanceof Alive(Heartbeat heartbeat) && List.of(healths).contains(heartbeat.getStoreHealth());
+        return isAlive() && List.of(healths).contains(heartbeat().getStoreHealth());
     }
 
     /** Returns whether the peer is alive, but its appends or store requests have recently been slow. */
@@ -71,16 +83,11 @@ public sealed interface PeerHealth {
 
     /** Returns the total load of the containers that the peer serves. */
     default long getLoadBytesPerSecond() {
-        return heartbeat().getContainersList().stream()
-                .mapToLong(HostedContainer::getLoadBytesPerSecond)
-                .sum();
+        return this instanceof Alive alive ? alive.loadBytesPerSecond() : 0;
     }
 
     private long getMaxWaitMillis() {
-        return heartbeat().getContainersList().stream()
-                .mapToLong(HostedContainer::getWaitMillis)
-                .max()
-                .orElse(0);
+        return this instanceof Alive alive ? alive.maxWaitMillis() : 0;
     }
 
     default boolean isFailed() {

@@ -9,6 +9,7 @@ import io.epochstore.protocol.v1.DamageReport;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.TakeoverReport;
 import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.HandOffResponse;
 import io.epochstore.protocol.v1.peer.HostedContainer;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BinaryOperator;
@@ -35,10 +37,14 @@ import java.util.stream.Stream;
 public final class ContainerHost implements AutoCloseable {
     private static final int MAX_TAKEOVER_REPORTS = 4096;
 
-    private final List<ContainerSupervisor> supervisors;
+    private final HostContext context;
+    private final int containerCount;
 
-    /** Indexed by container id. Confined to the cluster agent's thread. */
-    private final List<ProgressMeter> progressMeters;
+    /** By container id. A supervisor is created when this node first has a role or a request for its container. */
+    private final Map<Integer, ContainerSupervisor> supervisors = new ConcurrentHashMap<>();
+
+    /** The supervisors that have a role, an instance or something to report, by container id. Only these are visited periodically. */
+    private final Map<Integer, HostedEntry> hosted = new ConcurrentSkipListMap<>();
 
     /** By container id, the latest position at which an instance has terminated or will terminate. */
     private final Map<Integer, CompletableFuture<EpochPosition>> finalPositions = new ConcurrentSkipListMap<>();
@@ -57,6 +63,12 @@ public final class ContainerHost implements AutoCloseable {
 
     private volatile long stalledCount;
 
+    /** Guarded by this. */
+    private boolean stopped;
+
+    /** @param progress confined to the cluster agent's thread */
+    private record HostedEntry(ContainerSupervisor supervisor, ProgressMeter progress) {}
+
     /** A container that serves, with its recent ingest rate. */
     public record ServingContainer(ContainerStatus status, long appendBytesPerSecond) {}
 
@@ -65,15 +77,10 @@ public final class ContainerHost implements AutoCloseable {
         this.scheduler = context.scheduler();
         this.metrics = context.metrics();
         this.containerFactory = context.factory();
-        var listener = new SupervisorListener();
-        this.supervisors = IntStream.range(
-                        0, context.coordinator().getView().assignment().getContainersCount())
-                .mapToObj(containerId -> new ContainerSupervisor(containerId, context, listener))
-                .toList();
-        this.progressMeters =
-                Stream.generate(ProgressMeter::new).limit(supervisors.size()).toList();
+        this.context = context;
+        this.containerCount = context.coordinator().getView().assignment().getContainersCount();
         this.appliedAssignment = context.coordinator().getView().assignment();
-        context.coordinator().addListener(view -> applyAssignment(view.assignment(), context.routingTable()));
+        context.coordinator().addListener(view -> applyAssignment(view, context.routingTable()));
     }
 
     /** Runs {@code listener}, which must not block, whenever a container starts or stops serving or stalling. */
@@ -87,7 +94,7 @@ public final class ContainerHost implements AutoCloseable {
 
     /** Returns the number of containers whose latest prefetch or takeover failed. */
     public long countFailedContainers() {
-        return supervisors.stream().filter(ContainerSupervisor::hasOpenFailure).count();
+        return streamHosted().filter(ContainerSupervisor::hasOpenFailure).count();
     }
 
     /** Returns the number of containers that have waited for {@link PeerHealth#STALL_TIMEOUT} to open or to commit. */
@@ -99,29 +106,28 @@ public final class ContainerHost implements AutoCloseable {
     public void onTick(Duration interval, boolean uploadFailed) {
         containerFactory.recordWallClock();
         boolean anyOpened = false;
-        for (int containerId = 0; containerId < supervisors.size(); containerId++) {
-            ContainerSupervisor supervisor = supervisors.get(containerId);
+        for (HostedEntry entry : hosted.values()) {
+            ContainerSupervisor supervisor = entry.supervisor();
             Optional<ContainerStatus> status = supervisor
                     .getInstance()
                     .flatMap(ContainerInstance::getServingStatus)
                     .filter(serving -> !serving.isDamaged());
-            progressMeters
-                    .get(containerId)
+            entry.progress()
                     .recordCheckpoint(
                             status.filter(ContainerStatus::checkpointOverdue).isPresent(), uploadFailed, interval);
             if (status.isPresent()) {
-                anyOpened |= progressMeters
-                        .get(containerId)
+                anyOpened |= entry.progress()
                         .recordServing(status.get().hint(), status.get().commitPending(), interval);
             } else {
-                progressMeters.get(containerId).recordNotServing(supervisor.mustServe(), interval);
+                entry.progress().recordNotServing(supervisor.mustServe(), interval);
             }
         }
         if (anyOpened) {
-            progressMeters.forEach(ProgressMeter::recordOtherTakeover);
+            hosted.values().forEach(entry -> entry.progress().recordOtherTakeover());
         }
-        long count = progressMeters.stream()
-                .filter(meter -> meter.getWaitMillis() >= PeerHealth.STALL_TIMEOUT.toMillis())
+        removeIdleSupervisors();
+        long count = hosted.values().stream()
+                .filter(entry -> entry.progress().getWaitMillis() >= PeerHealth.STALL_TIMEOUT.toMillis())
                 .count();
         if (count != stalledCount) {
             stalledCount = count;
@@ -130,29 +136,28 @@ public final class ContainerHost implements AutoCloseable {
     }
 
     public int getContainerCount() {
-        return supervisors.size();
+        return containerCount;
     }
 
     /** Throws {@link RequestException} unless the cluster has a container with {@code containerId}. */
     public void validateContainerId(int containerId) {
-        if (containerId < 0 || containerId >= supervisors.size()) {
+        if (containerId < 0 || containerId >= containerCount) {
             throw new RequestException(
                     ErrorReason.INVALID_ARGUMENT,
-                    "container id " + containerId + " is outside the range 0 to " + (supervisors.size() - 1));
+                    "container id " + containerId + " is outside the range 0 to " + (containerCount - 1));
         }
     }
 
     /** Returns the instance that accepts the requests of {@code containerId}, or throws {@link RequestException}. */
     public Container getContainer(int containerId) {
         validateContainerId(containerId);
-        return supervisors.get(containerId).getContainer();
+        return getSupervisor(containerId).getContainer();
     }
 
     /** Returns how far a container has committed, with epoch 0 if it does not serve here. */
     public EpochPosition getPosition(int containerId) {
         validateContainerId(containerId);
-        return supervisors
-                .get(containerId)
+        return getSupervisor(containerId)
                 .getInstance()
                 .flatMap(instance -> instance.getServingStatus().map(status -> instance.toPosition(status.hint())))
                 .orElse(EpochPosition.getDefaultInstance());
@@ -160,19 +165,18 @@ public final class ContainerHost implements AutoCloseable {
 
     /** Creates a container's next epoch for {@code target}, and redirects its clients there. */
     public CompletableFuture<HandOffResponse> handOff(int containerId, Member target, EpochPosition offer) {
-        return supervisors.get(containerId).handOff(target, offer);
+        return getSupervisor(containerId).handOff(target, offer);
     }
 
     /** Samples the load of each container, and returns the entries of a heartbeat. */
     public List<HostedContainer> sampleContainers() {
-        Stream<HostedContainer> hosted = IntStream.range(0, supervisors.size())
-                .mapToObj(this::sampleContainer)
-                .flatMap(Optional::stream);
-        return Stream.concat(hosted, discardedRoutes.listReports().stream()).toList();
+        Stream<HostedContainer> reports =
+                hosted.entrySet().stream().flatMap(entry -> sampleContainer(entry.getKey(), entry.getValue()).stream());
+        return Stream.concat(reports, discardedRoutes.listReports().stream()).toList();
     }
 
     public List<ServingContainer> getServingContainers() {
-        return supervisors.stream()
+        return streamHosted()
                 .flatMap(supervisor -> supervisor.getInstance().stream())
                 .flatMap(instance -> instance
                         .getServingStatus()
@@ -183,7 +187,7 @@ public final class ContainerHost implements AutoCloseable {
 
     /** Returns a report for each container that has found damage. */
     public List<DamageReport> getDamageReports() {
-        return supervisors.stream()
+        return streamHosted()
                 .flatMap(supervisor -> supervisor.getStatus().flatMap(DamageReports::createReport).stream())
                 .toList();
     }
@@ -195,9 +199,9 @@ public final class ContainerHost implements AutoCloseable {
 
     /** Opens no further container, and seals those that serve. */
     public CompletableFuture<Void> sealContainers() {
-        supervisors.forEach(ContainerSupervisor::stopOpening);
+        stopOpening();
         return CompletableFuture.allOf(
-                supervisors.stream().map(ContainerSupervisor::sealInstance).toArray(CompletableFuture<?>[]::new));
+                streamHosted().map(ContainerSupervisor::sealInstance).toArray(CompletableFuture<?>[]::new));
     }
 
     /**
@@ -205,8 +209,8 @@ public final class ContainerHost implements AutoCloseable {
      * that epoch has ended, this node has acknowledged nothing after that position. Blocks, but for no store request.
      */
     public Map<Integer, EpochPosition> closeAndGetFinalPositions() {
-        supervisors.forEach(ContainerSupervisor::stopOpening);
-        IntStream.range(0, supervisors.size()).forEach(this::trackFinalPosition);
+        stopOpening();
+        hosted.keySet().forEach(this::trackFinalPosition);
         close();
         Map<Integer, EpochPosition> positions = new TreeMap<>();
         finalPositions.forEach((containerId, future) -> {
@@ -219,7 +223,7 @@ public final class ContainerHost implements AutoCloseable {
     }
 
     private void trackFinalPosition(int containerId) {
-        supervisors.get(containerId).getInstance().ifPresent(instance -> {
+        getSupervisor(containerId).getInstance().ifPresent(instance -> {
             var _ = finalPositions.merge(
                     containerId,
                     instance.getFinalPosition(),
@@ -230,30 +234,59 @@ public final class ContainerHost implements AutoCloseable {
     /** Closes every container without a store request. */
     @Override
     public void close() {
-        supervisors.forEach(ContainerSupervisor::stopOpening);
-        supervisors.forEach(ContainerSupervisor::closeInstance);
+        stopOpening();
+        streamHosted().forEach(ContainerSupervisor::closeInstance);
     }
 
-    private void applyAssignment(Assignment assignment, RoutingTable routingTable) {
+    private synchronized void stopOpening() {
+        stopped = true;
+        streamHosted().forEach(ContainerSupervisor::stopOpening);
+    }
+
+    private ContainerSupervisor getSupervisor(int containerId) {
+        return supervisors.computeIfAbsent(
+                containerId, _ -> new ContainerSupervisor(containerId, context, new SupervisorListener()));
+    }
+
+    private Stream<ContainerSupervisor> streamHosted() {
+        return hosted.values().stream().map(HostedEntry::supervisor);
+    }
+
+    private synchronized void removeIdleSupervisors() {
+        hosted.values().removeIf(entry -> entry.supervisor().isIdle());
+    }
+
+    /** Only this call starts a supervisor, so one that is not hosted stays idle. */
+    private synchronized void applyEntry(int containerId, ContainerEntry entry) {
+        boolean concerned = supervisors.containsKey(containerId)
+                || Role.of(entry, context.self()).mayOpen();
+        if (stopped ? hosted.containsKey(containerId) : concerned) {
+            hosted.computeIfAbsent(containerId, _ -> new HostedEntry(getSupervisor(containerId), new ProgressMeter()))
+                    .supervisor()
+                    .applyAssignment();
+        }
+    }
+
+    private void applyAssignment(ClusterView view, RoutingTable routingTable) {
+        Assignment assignment = view.assignment();
         int[] changedIds = ClusterView.findChangedContainers(appliedAssignment, assignment);
         if (assignment.getRestoreCount() != appliedAssignment.getRestoreCount()) {
             routingTable.clearRoutes();
-            changedIds = IntStream.range(0, supervisors.size()).toArray();
+            changedIds = IntStream.range(0, containerCount).toArray();
         }
         discardedRoutes.applyChange(appliedAssignment, assignment, changedIds);
         // Routes come first, so that the requests of a closed instance are redirected to its successor.
-        routingTable.mergeAssignment(assignment, changedIds);
-        if (assignment.getRetentionPaused() == appliedAssignment.getRetentionPaused()) {
-            IntStream.of(changedIds).mapToObj(supervisors::get).forEach(ContainerSupervisor::applyAssignment);
-        } else {
-            supervisors.forEach(ContainerSupervisor::applyAssignment);
+        routingTable.mergeAssignment(view, changedIds);
+        IntStream.of(changedIds).forEach(containerId -> applyEntry(containerId, assignment.getContainers(containerId)));
+        if (assignment.getRetentionPaused() != appliedAssignment.getRetentionPaused()) {
+            hosted.keySet().forEach(containerId -> applyEntry(containerId, assignment.getContainers(containerId)));
         }
         appliedAssignment = assignment;
     }
 
-    private Optional<HostedContainer> sampleContainer(int containerId) {
-        ContainerSupervisor supervisor = supervisors.get(containerId);
-        long waitMillis = progressMeters.get(containerId).getWaitMillis();
+    private static Optional<HostedContainer> sampleContainer(int containerId, HostedEntry entry) {
+        ContainerSupervisor supervisor = entry.supervisor();
+        long waitMillis = entry.progress().getWaitMillis();
         boolean failed = supervisor.hasOpenFailure();
         Optional<HostedContainer.Builder> report =
                 failed ? Optional.empty() : supervisor.getInstance().flatMap(ContainerHost::sampleInstance);
@@ -268,7 +301,7 @@ public final class ContainerHost implements AutoCloseable {
                                 .setPosition(claim)))
                 .map(builder -> builder.setContainerId(containerId)
                         .setWaitMillis(waitMillis)
-                        .setCheckpointWaitMillis(progressMeters.get(containerId).getCheckpointWaitMillis())
+                        .setCheckpointWaitMillis(entry.progress().getCheckpointWaitMillis())
                         .build());
     }
 

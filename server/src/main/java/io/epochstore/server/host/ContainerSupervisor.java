@@ -175,6 +175,11 @@ final class ContainerSupervisor {
                         && claim.getEpoch() > roles.getEntry().getEpoch());
     }
 
+    /** Returns whether this supervisor has nothing to do or to report until the assignment changes. */
+    synchronized boolean isIdle() {
+        return !running && instance == null && getUnrecordedClaim().isEmpty();
+    }
+
     void closeInstance() {
         getInstance().ifPresent(current -> current.getContainer().close());
     }

@@ -1,12 +1,10 @@
 package io.epochstore.server.host;
 
-import com.google.common.collect.Maps;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.Route;
-import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Member;
-import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.server.assignment.ClusterView;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -55,15 +53,12 @@ public final class RoutingTable {
         return new Changes(List.copyOf(routesByVersion.tailMap(version, false).values()), latestVersion);
     }
 
-    void mergeAssignment(Assignment assignment, int[] changedContainerIds) {
-        Map<Long, MemberEntry> members = Maps.uniqueIndex(
-                assignment.getMembersList(), entry -> entry.getMember().getIncarnation());
+    void mergeAssignment(ClusterView view, int[] changedContainerIds) {
         for (int containerId : changedContainerIds) {
-            ContainerEntry entry = assignment.getContainers(containerId);
-            MemberEntry owner = members.get(entry.getOwner());
-            if (owner != null) {
-                mergeRoute(createRoute(containerId, owner.getMember(), entry.getEpoch(), entry.getServing()));
-            }
+            ContainerEntry entry = view.getContainer(containerId);
+            view.findMember(entry.getOwner())
+                    .ifPresent(
+                            owner -> mergeRoute(createRoute(containerId, owner, entry.getEpoch(), entry.getServing())));
         }
         listeners.forEach(Runnable::run);
     }

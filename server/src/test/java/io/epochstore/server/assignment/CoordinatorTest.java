@@ -24,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -64,6 +65,33 @@ class CoordinatorTest {
                                     coordinator.getView(), createAssignment(Coordinator.MAX_CONTAINERS))
                             .join())
                     .isTrue();
+        }
+    }
+
+    @Test
+    void moveThatWaitedForFailoverIsRefusedIfItsTargetIsThenSuspected() {
+        try (Coordinator coordinator = startCoordinator(1, RetentionPause.INITIAL)) {
+            Member target = createMember(1);
+            coordinator.updateAssignment(coordinator::getView, assignment -> {
+                assignment.addMembersBuilder().setMember(target).setLive(true);
+                assignment.addMembersBuilder().setMember(createMember(2)).setLive(true);
+                assignment.getContainersBuilder(0).setOwner(target.getIncarnation());
+            });
+            var move = new FutureTask<Void>(
+                    () -> new ClusterOperations(coordinator).moveContainer(0, target.getNodeId(), OptionalLong.empty()),
+                    null);
+            Thread caller = Thread.startVirtualThread(move);
+            while (caller.getState() != Thread.State.TIMED_WAITING && !move.isDone()) {
+                Thread.yield();
+            }
+
+            coordinator.updateAssignment(coordinator::getView, assignment -> {
+                assignment.getMembersBuilder(0).setSuspected(true);
+                assignment.getContainersBuilder(0).setOwner(2).setServing(true);
+            });
+
+            assertThatThrownBy(move::get).hasCauseExactlyInstanceOf(NodeUnsuitableException.class);
+            assertThat(coordinator.getView().getContainer(0).getTarget()).isZero();
         }
     }
 

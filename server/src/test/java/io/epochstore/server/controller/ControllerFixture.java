@@ -106,9 +106,19 @@ abstract class ControllerFixture {
 
     void runStep() {
         nowNanos += ClusterAgent.TICK_INTERVAL.toNanos();
-        assignment = controller
-                .planAssignment(createView(), this::getHealth, nowNanos)
-                .orElse(assignment);
+        assignment = controller.planAssignment(observeCluster()).orElse(assignment);
+    }
+
+    /** Returns an observation that the controller has received, as a monitor of all members. */
+    Observation observeCluster() {
+        var cluster = new Observation(controller.getSelf(), createView(), this::getHealth, nowNanos);
+        controller.observeCluster(
+                cluster,
+                assignment.getMembersList().stream()
+                        .map(entry -> entry.getMember().getIncarnation())
+                        .filter(member -> member != controller.getSelf())
+                        .toList());
+        return cluster;
     }
 
     ClusterView createView() {

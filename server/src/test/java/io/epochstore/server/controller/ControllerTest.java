@@ -44,8 +44,7 @@ class ControllerTest extends ControllerFixture {
 
     @Test
     void stableClusterCausesNoWrite() {
-        assertThat(controller.planAssignment(createView(), this::getHealth, nowNanos))
-                .isEmpty();
+        assertThat(controller.planAssignment(observeCluster())).isEmpty();
     }
 
     @Test

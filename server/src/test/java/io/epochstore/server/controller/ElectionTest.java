@@ -57,11 +57,11 @@ class ElectionTest extends ControllerFixture {
         assertThat(mayClaimWithinSeconds(10)).isFalse();
         failures.put(1L, PeerHealth.Missing.SILENT);
         assertThat(mayClaimWithinSeconds(0)).isTrue();
-        assertThat(Election.getClaimDelayTicks(createView(), 3, this::getHealth))
+        assertThat(new Succession(createView(), 3).getClaimDelayTicks(this::getHealth))
                 .isOne();
 
         failures.put(2L, PeerHealth.Missing.SILENT);
-        assertThat(Election.getClaimDelayTicks(createView(), 3, this::getHealth))
+        assertThat(new Succession(createView(), 3).getClaimDelayTicks(this::getHealth))
                 .isZero();
     }
 
@@ -72,10 +72,10 @@ class ElectionTest extends ControllerFixture {
             runStep();
         }
 
-        assertThat(Election.selectMonitoredPeers(createView(), 8, false))
+        assertThat(new Succession(createView(), 8).selectMonitoredPeers(false))
                 .map(Member::getIncarnation)
                 .containsExactly(1L);
-        assertThat(Election.selectMonitoredPeers(createView(), 8, true))
+        assertThat(new Succession(createView(), 8).selectMonitoredPeers(true))
                 .map(Member::getIncarnation)
                 .containsExactly(1L, 2L, 3L);
     }
@@ -92,6 +92,25 @@ class ElectionTest extends ControllerFixture {
         assertThat(mayClaimWithinSeconds(0)).isTrue();
         runStep();
         assertThat(List.of(1L, 2L, 3L)).map(this::countContainers).containsExactly(4L, 8L, 0L);
+    }
+
+    @Test
+    void memberThatReturnsFromPartitionWaitsForHeartbeatsBeforeItClaims() {
+        failures.put(2L, PeerHealth.Missing.SILENT);
+        runForSeconds(1);
+        Assignment duringPartition = assignment;
+        failures.clear();
+        runForSeconds(1);
+        Assignment afterPartition = assignment;
+
+        controller = new Controller(2);
+        failures.put(1L, PeerHealth.Missing.SILENT);
+        assignment = duringPartition;
+        assertThat(mayClaimWithinSeconds(10)).isTrue();
+        assignment = afterPartition;
+
+        assertThat(mayClaimWithinSeconds(0)).isFalse();
+        assertThat(mayClaimWithinSeconds(3)).isTrue();
     }
 
     @Test
@@ -163,7 +182,7 @@ class ElectionTest extends ControllerFixture {
 
     private LongStream listMonitors() {
         return LongStream.rangeClosed(1, assignment.getMembersCount())
-                .filter(member -> Election.isControllerOrStandby(createView(), member));
+                .filter(member -> new Succession(createView(), member).isControllerOrStandby());
     }
 
     private List<Long> listConnectionsOfFirstTick(long self) {
@@ -174,14 +193,14 @@ class ElectionTest extends ControllerFixture {
         };
         new FailureDetector(transport, _ -> new CompletableFuture<>(), Runnable::run, () -> {})
                 .setMonitoredPeers(
-                        Election.selectMonitoredPeers(createView(), self, false),
-                        Election.getMaxNewPeersPerTick(createView(), self));
+                        new Succession(createView(), self).selectMonitoredPeers(false),
+                        new Succession(createView(), self).getMaxNewPeersPerTick());
         return peers;
     }
 
     private boolean mayClaimWithinSeconds(int seconds) {
-        controller.observeCluster(createView(), this::getHealth, nowNanos);
+        var _ = observeCluster();
         nowNanos += Duration.ofSeconds(seconds).toNanos();
-        return controller.mayClaim(createView(), this::getHealth, nowNanos);
+        return controller.mayClaim(observeCluster());
     }
 }

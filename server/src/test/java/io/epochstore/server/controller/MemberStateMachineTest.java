@@ -46,7 +46,7 @@ class MemberStateMachineTest {
         members = entries;
         var view =
                 new ClusterView(Assignment.newBuilder().addAllMembers(entries).build(), 0, Map.of());
-        membership.observeMembers(new Observation(1, view, _ -> PeerHealth.Missing.UNKNOWN, nowNanos));
+        membership.observeMembers(new Observation(1, view, _ -> PeerHealth.Missing.UNKNOWN, nowNanos), List.of());
     }
 
     private static MemberEntry createEntry(long incarnation, String nodeId, boolean draining) {

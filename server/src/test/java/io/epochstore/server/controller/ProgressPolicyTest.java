@@ -3,7 +3,6 @@ package io.epochstore.server.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Exclusion;
@@ -238,22 +237,22 @@ class ProgressPolicyTest extends ControllerFixture {
         receivesAppends = (member, _) -> member != 2;
         runForSeconds(5);
 
-        KnownBug.expectFailure(
-                "bug-unreachable-node-keeps-containers",
-                () -> assertThat(countContainers(2)).isZero());
+        assertThat(countContainers(2)).isZero();
+        assertThat(getExclusions()).containsExactly(Exclusion.UNUSABLE);
     }
 
     @Test
-    void moveThatStopsAppendsIsUndone() {
+    void moveThatStopsAppendsIsUndoneAndItsTargetKeepsOtherClients() {
         int movedId = moveContainerFromOneToTwo();
         receivesAppends = (member, containerId) -> member != 2 || containerId != movedId;
         runForSeconds(2);
         assertThat(assignment.getContainers(movedId).getOwner()).isEqualTo(2);
         runForSeconds(3);
 
-        KnownBug.expectFailure(
-                "bug-unreachable-node-keeps-containers",
-                () -> assertThat(assignment.getContainers(movedId).getOwner()).isOne());
+        assertThat(assignment.getContainers(movedId).getOwner()).isOne();
+        failures.put(3L, PeerHealth.Missing.REFUSED);
+        runForSeconds(30);
+        assertThat(countContainers(2)).isEqualTo(4);
     }
 
     @Test
@@ -263,13 +262,24 @@ class ProgressPolicyTest extends ControllerFixture {
     }
 
     @Test
-    void endOfAppendsToOneMemberMovesNothing() {
+    void endOfAppendsToOneMemberMovesOneContainerAndExcludesNobody() {
         Assignment initial = assignment;
         receivesAppends = (_, containerId) -> initial.getContainers(containerId).getOwner() != 2;
         runForSeconds(30);
 
-        assertThat(countMoves()).isZero();
+        assertThat(countMoves()).isOne();
         assertThat(getExclusions()).isEmpty();
+    }
+
+    @Test
+    void containerThatMovedForStoppedAppendsMovesAgainIfItStalls() {
+        Assignment initial = assignment;
+        receivesAppends = (_, containerId) -> initial.getContainers(containerId).getOwner() != 2;
+        stalls = (member, containerId) ->
+                member != initial.getContainers(containerId).getOwner();
+        runForSeconds(20);
+
+        assertThat(countMoves()).isGreaterThan(1);
     }
 
     @Test

@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
 final class AssignmentObserver {
     private static final Logger LOG = LoggerFactory.getLogger(AssignmentObserver.class);
 
+    private static final int MAX_LOGGED_CONTAINERS = 64;
+
     private final Simulation simulation;
     private final History history;
     private final Map<Long, String> hostsByIncarnation = new HashMap<>();
@@ -115,7 +117,9 @@ final class AssignmentObserver {
             checkFormats(containerId, entry);
         }
         failedMembers.forEach(member -> history.addEvent(new Failover(getHost(member), simulation.getElapsedTime())));
-        LOG.info("{}", this);
+        if (assignment.getContainersCount() <= MAX_LOGGED_CONTAINERS) {
+            LOG.info("{}", this);
+        }
     }
 
     private void checkFormats(int containerId, ContainerEntry previous) {

@@ -16,6 +16,7 @@ import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -64,6 +65,30 @@ class HealthScenarioTest {
             run.getScheduler().sleep(Duration.ofSeconds(1));
             process.resume();
         });
+    }
+
+    /** Each node loses about 40% of its time, in independent pauses with a median of 100 ms and a maximum of 900 ms. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void shortageOfCpuTimeOnAllNodesFailsNothingOver(long seed) {
+        History history = ClusterSimulation.runScript(seed, 6, run -> {
+            run.getScheduler().sleep(SETTLING_PERIOD);
+            var random = new Random(seed);
+            run.getCluster().getNodeHosts().stream()
+                    .map(host -> run.getScheduler().forkAction("steal", () -> {
+                        for (int pauseCount = 0; pauseCount < 600; pauseCount++) {
+                            getProcess(run, host).pause();
+                            double pauseMillis = Math.min(900, 100 * Math.exp(random.nextGaussian()));
+                            run.getScheduler().sleep(Duration.ofMillis((long) pauseMillis));
+                            getProcess(run, host).resume();
+                            run.getScheduler().sleep(Duration.ofMillis((long) (240 * random.nextExponential())));
+                        }
+                    }))
+                    .toList()
+                    .forEach(run.getScheduler()::await);
+        });
+
+        assertThat(history.getEvents(Failover.class)).isEmpty();
     }
 
     @Test

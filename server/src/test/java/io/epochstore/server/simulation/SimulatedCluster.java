@@ -130,8 +130,8 @@ final class SimulatedCluster {
     }
 
     private boolean isRunning(long incarnation) {
-        return latestNodesByHost.values().stream()
-                .anyMatch(node -> node.isRunning() && node.getMember().getIncarnation() == incarnation);
+        SimulatedNode node = latestNodesByHost.get(assignments.getHost(incarnation));
+        return node != null && node.isRunning() && node.getMember().getIncarnation() == incarnation;
     }
 
     /** Passes each call that reaches a node to {@code observer}. */

@@ -15,12 +15,17 @@ import java.util.Set;
 
 /** The listeners, TCP connections and link faults of one simulation. */
 final class SimulatedNetwork {
+    private static final int MAX_SMALL_SIZE = 1000;
+
     private final Simulation simulation;
     private final RandomChoices choices;
     private final Map<String, Endpoint> listeners = new HashMap<>();
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final List<LinkFault> faults = new ArrayList<>();
     private final int maxLatencyMicros;
+
+    /** The number of connections at which the closed ones are removed. */
+    private int pruneSize;
 
     SimulatedNetwork(Simulation simulation) {
         this.simulation = simulation;
@@ -34,7 +39,10 @@ final class SimulatedNetwork {
 
     /** Starts to connect {@code client} to the listener on {@code host}. */
     Connection connect(Endpoint client, String host, Connection.Timeouts timeouts) {
-        connections.removeIf(Connection::isClosedAtBothEnds);
+        if (connections.size() >= pruneSize) {
+            connections.removeIf(Connection::isClosedAtBothEnds);
+            pruneSize = connections.size() < MAX_SMALL_SIZE ? 0 : 2 * connections.size();
+        }
         var connection = new Connection(this, client, host, timeouts);
         connections.add(connection);
         connection.startHandshake();

@@ -6,6 +6,7 @@ import io.epochstore.protocol.UserText;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.server.assignment.NodeNotFoundException;
+import io.epochstore.server.assignment.NodeUnsuitableException;
 import io.epochstore.server.assignment.VersionMismatchException;
 import io.epochstore.server.host.RequestException;
 import org.slf4j.Logger;
@@ -27,6 +28,7 @@ public final class Errors {
             case RequestException exception -> createError(exception.getReason(), message);
             case VersionMismatchException mismatch ->
                 toError(ErrorCode.VERSION_MISMATCH, message, mismatch.getCurrentVersion());
+            case NodeUnsuitableException _ -> createError(ErrorReason.NODE_UNSUITABLE, message);
             case NodeNotFoundException _ -> createError(ErrorReason.NODE_NOT_FOUND, message);
             default -> {
                 LOG.error("A request failed unexpectedly", failure);

@@ -1,0 +1,85 @@
+package io.epochstore.server.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.simulator.Simulation;
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** The loss of the controller's zone in a large simulated cluster. {@code docs/testing.md} has the command for 1,000 nodes. */
+class LargeClusterTest {
+    private static final int NODE_COUNT = Integer.getInteger("simulation.nodeCount", 60);
+    private static final int CONTAINER_COUNT = Integer.getInteger("simulation.containerCount", 256);
+    private static final long SEED = Long.getLong("simulation.firstSeed", 1);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    @Test
+    void silentZoneFailsOverWithinFiveSeconds() {
+        var simulation = new Simulation(SEED, Long.MAX_VALUE);
+        var history = new History(simulation);
+        new RunLog(simulation, history)
+                .captureDuring(() -> simulation.run(environment -> loseZone(
+                        new SimulatedCluster(simulation, history, NODE_COUNT, CONTAINER_COUNT),
+                        history,
+                        environment.scheduler())));
+    }
+
+    private static void loseZone(SimulatedCluster cluster, History history, Scheduler scheduler) {
+        AssignmentObserver assignments = cluster.getAssignments();
+        cluster.startProcesses();
+        Duration startTime = measureTimeUntil(
+                () -> cluster.isConverged()
+                        && assignments.getAssignment().getMembersList().stream()
+                                        .filter(MemberEntry::getLive)
+                                        .count()
+                                == NODE_COUNT,
+                scheduler);
+        // The standbys connect to 80 peers a second.
+        scheduler.sleep(Duration.ofSeconds(2 + NODE_COUNT / 80));
+
+        Assignment before = assignments.getAssignment();
+        String zone = cluster.getZone(assignments.getHost(before.getController()));
+        Set<String> lostHosts = before.getMembersList().stream()
+                .map(MemberEntry::getMember)
+                .filter(member -> member.getZone().equals(zone))
+                .map(member -> member.getNodeId())
+                .collect(Collectors.toSet());
+        cluster.getNodeHosts().stream()
+                .filter(lostHosts::contains)
+                .forEach(host -> cluster.getNode(host).getEndpoint().process().pause());
+        Duration failoverTime = measureTimeUntil(
+                () -> assignments.getAssignment().getContainersList().stream()
+                        .allMatch(entry ->
+                                entry.getServing() && !lostHosts.contains(assignments.getHost(entry.getOwner()))),
+                scheduler);
+
+        System.out.printf(
+                "RESULT %d nodes and %d containers: started in %d ms; %d nodes failed over in %d ms and %d writes%n",
+                NODE_COUNT,
+                CONTAINER_COUNT,
+                startTime.toMillis(),
+                lostHosts.size(),
+                failoverTime.toMillis(),
+                assignments.getAssignment().getWriteCount() - before.getWriteCount());
+        assertThat(failoverTime).isLessThan(Duration.ofSeconds(5));
+        assertThat(history.getEvents(History.Failover.class))
+                .map(History.Failover::host)
+                .hasSameElementsAs(lostHosts);
+    }
+
+    private static Duration measureTimeUntil(BooleanSupplier condition, Scheduler scheduler) {
+        Duration elapsed = Duration.ZERO;
+        while (!condition.getAsBoolean()) {
+            assertThat(elapsed).isLessThan(Duration.ofMinutes(2));
+            scheduler.sleep(POLL_INTERVAL);
+            elapsed = elapsed.plus(POLL_INTERVAL);
+        }
+        return elapsed;
+    }
+}
