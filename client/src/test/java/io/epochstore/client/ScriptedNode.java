@@ -23,6 +23,8 @@ import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.OpenWriterResponse;
 import io.epochstore.protocol.v1.PingRequest;
 import io.epochstore.protocol.v1.PingResponse;
+import io.epochstore.protocol.v1.PrefixRequest;
+import io.epochstore.protocol.v1.PrefixResponse;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.RemoveWriterRequest;
@@ -75,6 +77,7 @@ final class ScriptedNode implements AutoCloseable {
     final BlockingQueue<Exchange<ListSegmentsRequest, ListSegmentsResponse>> lists = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<ReadRequest, ReadResponse>> reads = new LinkedBlockingQueue<>();
     final BlockingQueue<Exchange<SubscribeRequest, SubscribeResponse>> subscribes = new LinkedBlockingQueue<>();
+    final BlockingQueue<Exchange<PrefixRequest, PrefixResponse>> prefixes = new LinkedBlockingQueue<>();
     final BlockingQueue<ReportUnusableNodeRequest> reports = new LinkedBlockingQueue<>();
 
     /** The ids of the nodes whose forwarded calls this node accepts. It queues them as it does its own. */
@@ -342,6 +345,11 @@ final class ScriptedNode implements AutoCloseable {
         @Override
         public StreamObserver<SubscribeRequest> subscribe(StreamObserver<SubscribeResponse> responses) {
             return queueRequests(subscribes, responses);
+        }
+
+        @Override
+        public StreamObserver<PrefixRequest> subscribePrefix(StreamObserver<PrefixResponse> responses) {
+            return queueRequests(prefixes, responses);
         }
     }
 }

@@ -11,6 +11,8 @@ import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ListSegmentsResponse;
+import io.epochstore.protocol.v1.PrefixDiscovery;
+import io.epochstore.protocol.v1.PrefixResponse;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.protocol.v1.SubscribeRequest;
@@ -93,6 +95,55 @@ class SegmentReadTest extends ScriptedClusterFixture {
 
             assertThat(delivered.join().toStringUtf8()).isEqualTo("abcd");
         }
+    }
+
+    @Test
+    void prefixSubscriptionDiscardsCorruptedResponsesAndFailsAtAGap() throws Exception {
+        List<String> delivered = new CopyOnWriteArrayList<>();
+        PrefixSubscription subscription = client.subscribePrefix(
+                PrefixPosition.atStart("t", ScriptedNode.CONTAINER_COUNT).selectShare(0, ScriptedNode.CONTAINER_COUNT),
+                new PrefixListener() {
+                    @Override
+                    public void onData(PrefixSegment segment, long offset, ByteString data) {
+                        delivered.add(segment.name() + " " + offset + " " + data.toStringUtf8());
+                    }
+
+                    @Override
+                    public void onError(DeliveryError error) {
+                        delivered.add(error.toString());
+                    }
+                });
+        PrefixDiscovery discovery = PrefixDiscovery.newBuilder()
+                .setSegmentId(SEGMENT_ID)
+                .setName("t1")
+                .build();
+        PrefixResponse intact = addChecksum(PrefixResponse.newBuilder()
+                .addDiscoveries(discovery)
+                .setDiscoveryMark(SEGMENT_ID + 1)
+                .addSegmentIds(SEGMENT_ID)
+                .addOffsets(0)
+                .addLengths(4)
+                .setPayload(ByteString.copyFromUtf8("abcd")));
+
+        for (PrefixResponse.Builder corrupted : List.of(
+                intact.toBuilder().setPayload(ByteString.copyFromUtf8("abXd")),
+                intact.toBuilder().setDiscoveries(0, discovery.toBuilder().setName("t2")),
+                intact.toBuilder().setLengths(0, 3),
+                intact.toBuilder().clearOffsets())) {
+            nodeA.prefixes.take().respond(corrupted.build());
+        }
+        var call = nodeA.prefixes.take();
+        call.respond(intact);
+        call.respond(addChecksum(intact.toBuilder().clearDiscoveries().setOffsets(0, 5)));
+
+        assertThatThrownBy(subscription.getCompletion()::join).hasMessageContaining("but expected 4");
+        assertThat(delivered).containsExactly("t1 0 abcd");
+    }
+
+    private static PrefixResponse addChecksum(PrefixResponse.Builder response) {
+        return response.setCrc32C(
+                        PayloadParts.finishChecksum(ResponseChecksum.startPrefix(response), response.getPayload()))
+                .build();
     }
 
     @Test

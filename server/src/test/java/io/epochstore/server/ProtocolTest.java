@@ -18,6 +18,9 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ListSegmentsRequest;
 import io.epochstore.protocol.v1.OpenWriterItem;
 import io.epochstore.protocol.v1.OpenWriterRequest;
+import io.epochstore.protocol.v1.PrefixRequest;
+import io.epochstore.protocol.v1.PrefixResponse;
+import io.epochstore.protocol.v1.PrefixSubscriptionStart;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
@@ -36,6 +39,7 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -316,5 +320,57 @@ class ProtocolTest {
                         .check(HealthCheckRequest.getDefaultInstance())
                         .getStatus())
                 .isEqualTo(HealthCheckResponse.ServingStatus.SERVING);
+    }
+
+    @Test
+    void prefixSubscriptionRefusesMalformedRequests() throws Exception {
+        PrefixRequest start = PrefixRequest.newBuilder()
+                .setStart(PrefixSubscriptionStart.getDefaultInstance())
+                .build();
+        PrefixRequest offset =
+                PrefixRequest.newBuilder().addSegmentIds(1 << 16).addOffsets(0).build();
+
+        for (List<PrefixRequest> requests : List.of(
+                List.of(offset),
+                List.of(offset.toBuilder().clearOffsets().build()),
+                List.of(offset, offset, start),
+                List.of(start, offset),
+                List.of(start, start),
+                List.of(start.toBuilder()
+                        .setStart(PrefixSubscriptionStart.newBuilder().setContainerId(-1))
+                        .build()))) {
+            BlockingClientCall<PrefixRequest, PrefixResponse> call = segments.subscribePrefix();
+            for (PrefixRequest request : requests) {
+                call.write(request);
+            }
+            call.halfClose();
+
+            assertThat(call.read().getError().getReason())
+                    .as("%s", requests)
+                    .isIn(ErrorReason.INVALID_ARGUMENT, ErrorReason.SEGMENT_NOT_FOUND);
+            assertThat(call.read()).isNull();
+        }
+    }
+
+    @Test
+    void prefixSubscriptionSendsNothingBeyondItsLimit() throws Exception {
+        long segmentId = cluster.createSegment(0);
+        cluster.getClient().openWriter(segmentId).join().append(new byte[10]).join();
+        BlockingClientCall<PrefixRequest, PrefixResponse> call = segments.subscribePrefix();
+        String name = cluster.getClient().getSegmentInfo(segmentId).join().name();
+
+        call.write(PrefixRequest.newBuilder()
+                .setStart(PrefixSubscriptionStart.newBuilder().setNamePrefix(name))
+                .build());
+        for (int limitBytes : List.of(4, 8)) {
+            call.write(PrefixRequest.newBuilder().setLimitBytes(limitBytes).build());
+            PrefixResponse response = call.read();
+            while (response.getPayload().isEmpty()) {
+                response = call.read();
+            }
+            assertThat(response.getOffsetsList()).containsExactly(limitBytes - 4L);
+            assertThat(response.getLengthsList()).containsExactly(4);
+        }
+        call.cancel("the test has ended", null);
     }
 }

@@ -36,6 +36,11 @@ final class SubscribeCommand implements Callable<Integer> {
     private static final Pattern SHARE_PATTERN = Pattern.compile("(\\d{1,5})/(\\d{1,5})");
     private static final int SAVE_INTERVAL_SECONDS = 1;
 
+    /** The heap holds up to eight windows while the output is blocked. */
+    private static final int WINDOW_BYTES = ConnectionOptions.computeSubscriptionWindowBytes(
+                    Runtime.getRuntime().maxMemory())
+            / 8;
+
     /** How long a signal waits for blocked output before the process exits with an earlier position. */
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
@@ -68,7 +73,8 @@ final class SubscribeCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Matcher shareMatcher = SHARE_PATTERN.matcher(share);
         checkArgument(shareMatcher.matches(), "--share '%s' is not INDEX/COUNT, such as 0/3", share);
-        try (EpochstoreClient client = connection.connectClient()) {
+        try (EpochstoreClient client =
+                connection.connectClient(config -> config.setSubscriptionWindowBytes(WINDOW_BYTES))) {
             int containerCount = client.getContainerCount();
             PrefixPosition initial = (fromStart
                             ? PrefixPosition.atStart(prefix, containerCount)
