@@ -128,6 +128,8 @@ class BackupEndToEndTest {
                     Thread::startVirtualThread);
             RunningCluster.waitUntil(() -> follower.isDone()
                     || runCommand(0, "backup", "list", repository, "--json").matches("(?s).*\"backupId\":[4-9].*"));
+            RunningCluster.waitUntil(() -> follower.isDone()
+                    || runCommand(0, "cluster", "status", server).contains(", replica lag "));
             String promotedStore = runCommand(0, "restore", "--promote", "--backup=3", repository)
                     .replaceFirst("(?s).*the store (\\S+).*", "$1");
             assertThat(follower.join()).startsWith("Created backup 4 ");

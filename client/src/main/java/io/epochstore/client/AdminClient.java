@@ -15,6 +15,7 @@ import io.epochstore.protocol.v1.ImportMetadataRequest;
 import io.epochstore.protocol.v1.MoveContainerRequest;
 import io.epochstore.protocol.v1.MoveContainerResponse;
 import io.epochstore.protocol.v1.NodeReport;
+import io.epochstore.protocol.v1.ReportReplicaLagRequest;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.RunMaintenanceRequest;
 import io.epochstore.protocol.v1.SetRetentionPausedRequest;
@@ -64,6 +65,9 @@ public final class AdminClient {
 
     private static final UnaryMethod<ImportMetadataRequest, AdminResponse> IMPORT_METADATA =
             UnaryMethod.ofMutation(AdminServiceGrpc.getImportMetadataMethod(), AdminResponse::getError);
+
+    private static final UnaryMethod<ReportReplicaLagRequest, AdminResponse> REPORT_REPLICA_LAG =
+            UnaryMethod.ofQuery(AdminServiceGrpc.getReportReplicaLagMethod(), AdminResponse::getError);
 
     private final CallDispatcher dispatcher;
     private final RoutingTable routes;
@@ -183,6 +187,14 @@ public final class AdminClient {
     public CompletableFuture<Void> importMetadata(ImportMetadataRequest request) {
         return sendToOwner(Routing.getContainerOfSegment(request.getSegmentId()), IMPORT_METADATA, request)
                 .thenAccept(response -> {});
+    }
+
+    /** Gives one node the lag of a replica, for the cluster's status. The timeout is 2 seconds, since a late report understates it. */
+    public CompletableFuture<Void> reportReplicaLag(Duration lag) {
+        ReportReplicaLagRequest request = ReportReplicaLagRequest.newBuilder()
+                .setLagMillis(lag.toMillis())
+                .build();
+        return sendCommand(() -> anyNode, REPORT_REPLICA_LAG, request, NODE_STATUS_TIMEOUT);
     }
 
     public PinClient getPins() {

@@ -128,7 +128,12 @@ public final class BackupCommands {
                 printCreation(backup, printer);
                 throwIfDamaged(backup);
             } else {
-                follow.followCluster(new Follower(repository, creator), backup -> printCreation(backup, printer));
+                var follower = new Follower(repository, creator);
+                follow.followCluster(follower, backup -> {
+                    printCreation(backup, printer);
+                    // After a failed report, the status shows a higher lag or none.
+                    var _ = client.getAdmin().reportReplicaLag(follower.getLag());
+                });
                 throw new CommandFailedException(
                         ExitCodes.CONFLICT, "the repository has been promoted to a cluster, and accepts no backup");
             }

@@ -6,6 +6,7 @@ import static io.epochstore.cli.output.TextTable.formatTable;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import io.epochstore.client.ClusterStatus;
+import io.epochstore.protocol.ReplicaLags;
 import io.epochstore.protocol.v1.ContainerReport;
 import io.epochstore.protocol.v1.DamageReport;
 import io.epochstore.protocol.v1.GetClusterStatusResponse;
@@ -32,7 +33,7 @@ final class ClusterStatusFormatter {
         GetClusterStatusResponse topology = status.topology();
         int damagedObjectCount =
                 streamDamage(status).mapToInt(DamageReport::getObjectCount).sum();
-        String summary = "Cluster %s: %s nodes%s, %s of %s containers serving%s%s"
+        String summary = "Cluster %s: %s nodes%s, %s of %s containers serving%s%s%s"
                 .formatted(
                         topology.getClusterId(),
                         topology.getNodesCount(),
@@ -40,7 +41,10 @@ final class ClusterStatusFormatter {
                         status.getServingContainerCount(),
                         topology.getContainerCount(),
                         damagedObjectCount == 0 ? "" : ", %s damaged objects".formatted(damagedObjectCount),
-                        topology.getRetentionPaused() ? ", retention paused" : "");
+                        topology.getRetentionPaused() ? ", retention paused" : "",
+                        ReplicaLags.findLag(status.nodeReports().values())
+                                .map(lag -> ", replica lag " + lag.toSeconds() + " s")
+                                .orElse(""));
         return String.join(
                         "\n\n",
                         topology.getStoreConflict().isEmpty()

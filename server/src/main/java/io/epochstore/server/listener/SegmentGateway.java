@@ -75,10 +75,11 @@ public final class SegmentGateway {
                             .toList())
                     .buildOrThrow();
 
-    /** The administrative calls that change nothing, or only continue an audited one. */
+    /** The administrative calls that change no stored state, or only continue an audited one. */
     private static final ImmutableSet<String> UNAUDITED_METHODS = ImmutableSet.of(
             PinServiceGrpc.getListPinsMethod().getFullMethodName(),
             ProtectionServiceGrpc.getListRulesMethod().getFullMethodName(),
+            AdminServiceGrpc.getReportReplicaLagMethod().getFullMethodName(),
             PinServiceGrpc.getRenewPinMethod().getFullMethodName(),
             AdminServiceGrpc.getImportMetadataMethod().getFullMethodName());
 

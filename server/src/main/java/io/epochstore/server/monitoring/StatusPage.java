@@ -2,6 +2,7 @@ package io.epochstore.server.monitoring;
 
 import static io.epochstore.server.monitoring.HtmlTable.renderElement;
 
+import io.epochstore.protocol.ReplicaLags;
 import io.epochstore.protocol.v1.ContainerReport;
 import io.epochstore.protocol.v1.DamageReport;
 import io.epochstore.protocol.v1.NodeReport;
@@ -95,6 +96,8 @@ final class StatusPage {
                 containers.size() == containerCount ? "healthy" : "unhealthy",
                 "%s of %s containers serving, %s MB/s appended"
                         .formatted(containers.size(), containerCount, formatAppendRate(containers))));
+        ReplicaLags.findLag(snapshot.getReports())
+                .ifPresent(lag -> html.append(renderElement("p", "source", "Replica lag: " + lag.toSeconds() + " s")));
         if (snapshot.viewStale()) {
             html.append(renderElement("p", "unhealthy", "ZooKeeper is unreachable: the list of nodes may be outdated"));
         }

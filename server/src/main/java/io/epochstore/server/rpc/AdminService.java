@@ -24,6 +24,7 @@ import io.epochstore.protocol.v1.ImportMetadataRequest;
 import io.epochstore.protocol.v1.MoveContainerRequest;
 import io.epochstore.protocol.v1.MoveContainerResponse;
 import io.epochstore.protocol.v1.NodeReport;
+import io.epochstore.protocol.v1.ReportReplicaLagRequest;
 import io.epochstore.protocol.v1.RunMaintenanceRequest;
 import io.epochstore.protocol.v1.SetRetentionPausedRequest;
 import io.epochstore.protocol.v1.UndrainNodeRequest;
@@ -46,6 +47,7 @@ import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.storehealth.StoreMonitor;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -63,6 +65,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     private final RetentionPauseReplicator retentionPause;
     private final RetentionBarrier retentionBarrier;
     private final IdentityGuard identity;
+    private final ReplicaLag replicaLag;
     private final DepartedMembers departedMembers = new DepartedMembers();
 
     public AdminService(
@@ -84,6 +87,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         this.retentionPause = retentionPause;
         this.retentionBarrier = retentionBarrier;
         this.identity = identity;
+        this.replicaLag = new ReplicaLag(context.clock());
         this.operations = new ClusterOperations(context.coordinator());
         this.drains = new NodeDrains(context.coordinator());
         context.coordinator().addListener(departedMembers::observeView);
@@ -134,6 +138,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 .setMemoryBudgetBytes(budget.getCapacityBytes())
                 .addAllDamage(host.getDamageReports())
                 .addAllTakeovers(host.getTakeovers());
+        replicaLag.findLagMillis().ifPresent(report::setReplicaLagMillis);
         BucketDirectory buckets = store.getBuckets();
         buckets.getRecord().listInUse().stream()
                 .filter(bucket -> !buckets.isReachable(bucket))
@@ -201,6 +206,12 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 container -> startMaintenance(container, request),
                 _ -> completeCall(responses, AdminResponse.getDefaultInstance()),
                 error -> completeCall(responses, toResponse(error)));
+    }
+
+    @Override
+    public void reportReplicaLag(ReportReplicaLagRequest request, StreamObserver<AdminResponse> responses) {
+        replicaLag.recordLag(Duration.ofMillis(Math.max(0, request.getLagMillis())));
+        completeCall(responses, AdminResponse.getDefaultInstance());
     }
 
     @Override

@@ -35,6 +35,25 @@ class StatusPageTest {
                 .doesNotContain(">41<");
     }
 
+    @Test
+    void showsTheLagOfTheLatestReport() {
+        assertThat(renderPage(createOwner("a", 1))).doesNotContain("Replica");
+        assertThat(renderPage(
+                        createOwner("a", 1),
+                        withLag(createOwner("b", 2), 90_000),
+                        withLag(createOwner("c", 3), 12_500)))
+                .contains("Replica lag: 12 s");
+    }
+
+    private static MemberReport withLag(MemberReport member, long lagMillis) {
+        return new MemberReport(
+                member.entry(),
+                member.report()
+                        .map(report -> report.toBuilder()
+                                .setReplicaLagMillis(lagMillis)
+                                .build()));
+    }
+
     private static MemberReport createOwner(String nodeId, long epoch) {
         MemberEntry entry = MemberEntry.newBuilder()
                 .setMember(Member.newBuilder()
