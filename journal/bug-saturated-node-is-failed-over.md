@@ -1,4 +1,4 @@
-# A node whose CPU is saturated by reads is excluded or failed over (open)
+# A node whose CPU is saturated by reads is excluded or failed over
 
 - **Found by** a model developer, on real processes, after an earlier observation without a script.
 - **Symptom.** Four Java clients each repeated 11,000 concurrent reads of 50 kB. With them, three nodes and the store on two cores, nodes were excluded in 4 of 4 runs
@@ -9,4 +9,8 @@
   A profile of the run on four cores had no dominant method.
 - **Tried.** Netty's `maxTaskProcessingQuantumMs` of 100 instead of 1,000, so that sockets are read more often: two of the four runs above. Not built: separate threads
   for heartbeats would hide hung event loops, and leave the other two detectors. A fix must bound the calls that one iteration of an event loop starts.
-- **Test.** `SaturatedNodeTest.nodeWithABacklogOfShortTasksKeepsItsContainers`, an expected failure. It queues short tasks instead of reads, and shows only the failover.
+- **Test.** `SaturatedNodeTest.nodeWithABacklogOfShortTasksKeepsItsContainers`. It queues short tasks instead of reads, and shows only the failover.
+
+## Closed
+
+Calls start from [fair queues](credits.md), 128 between two reads of the sockets. The test's tasks now pass that queue, and `FairCallTest` sends real calls.

@@ -1,4 +1,4 @@
-# Slow catch-ups kept their permits (partly open)
+# Slow catch-ups kept their permits
 
 - **Found by** a model, during the fixes of subscriptions.
 - **Symptom.** Of one tenant's 600 subscriptions that each raised their limit once a second, 152 received nothing in 60 simulated seconds.
@@ -21,8 +21,12 @@
 - **Cost.** Under contention, a slow subscription needs a GET about every 5 s.
 - **Test.** `TailTest.subscriptionsBehindHundredsOfSlowCatchUpsStartWithin30Seconds`.
 
-## Still open
+## Left open by those fixes
 
 A node gives only a few hundred turns per second, and fewer while full buffers hold its memory, so the bound of 30 s still fails from about 1,000 slow replays.
 Without a minimum turn, a replay with a small window would need a GET for each window; that was not built.
-Test: `TailTest.subscriptionsBehindManyThousandsOfSlowCatchUpsStartWithin30Seconds`, an expected failure.
+Test: `TailTest.subscriptionsBehindManyThousandsOfSlowCatchUpsStartWithin30Seconds`.
+
+## Closed
+
+A catch-up that has loaded its bytes now [returns its permit](credits.md), and waits for credit with only its memory.

@@ -1,8 +1,10 @@
 package io.epochstore.client;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *       the first waiter's.
  *   <li>One append at a time, whose own size is the obstacle, is accepted in addition to the capacity. Freeing memory for it
  *       would stop all other writers, and its caller holds the payload anyway.
+ *   <li>Each other container may send such an append too, but its caller stays blocked until it is the oldest or has a
+ *       result. An unavailable container thus blocks no other, and the excess is bounded by the number of threads.
  * </ul>
  */
 final class AppendBuffer {
@@ -31,10 +35,9 @@ final class AppendBuffer {
     private final Set<ContainerShare> containersWithWaiters = new LinkedHashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
 
-    /** The writer whose append of {@code oversizedBytes} is not counted in {@code usedBytes} or in any share. */
-    private @Nullable Account oversizedHolder;
+    /** At most one for each container, oldest first. They are not counted in {@code usedBytes} or in any share. */
+    private final List<OversizedAppend> oversized = new ArrayList<>();
 
-    private int oversizedBytes;
     private long usedBytes;
     private boolean closed;
 
@@ -50,12 +53,12 @@ final class AppendBuffer {
     synchronized boolean tryReserve(Account writer, int payloadBytes) {
         Waiter first = writer.container.waiters.peek();
         return (first == null || writer.heldBytes + payloadBytes + OVERHEAD_BYTES <= getTotalBytes(first.writer()))
-                && tryAllocate(writer, payloadBytes);
+                && tryAllocate(writer, payloadBytes, /* waiter= */ null);
     }
 
     /** Queues a reservation. Its result is true once the memory is reserved, and false if it never will be. */
     synchronized Waiter addWaiter(Account writer, int payloadBytes) {
-        var waiter = new Waiter(writer, payloadBytes, new CompletableFuture<>());
+        var waiter = new Waiter(writer, payloadBytes, new CompletableFuture<>(), new CompletableFuture<>());
         writer.container.waiters.add(waiter);
         containersWithWaiters.add(writer.container);
         serveWaiters();
@@ -71,8 +74,14 @@ final class AppendBuffer {
 
     synchronized void release(Account writer, int payloadBytes) {
         int sizeBytes = payloadBytes + OVERHEAD_BYTES;
-        if (writer.equals(oversizedHolder) && sizeBytes == oversizedBytes) {
-            oversizedHolder = null;
+        OversizedAppend append = writer.container.oversized;
+        if (append != null && append.writer().equals(writer) && sizeBytes == append.sizeBytes()) {
+            writer.container.oversized = null;
+            oversized.remove(append);
+            append.returnable().complete(true);
+            oversized.stream()
+                    .findFirst()
+                    .ifPresent(oldest -> oldest.returnable().complete(true));
             // The oversized appends of other containers are next.
             if (containersWithWaiters.remove(writer.container)) {
                 containersWithWaiters.add(writer.container);
@@ -96,7 +105,7 @@ final class AppendBuffer {
         return closed;
     }
 
-    private boolean tryAllocate(Account writer, int payloadBytes) {
+    private boolean tryAllocate(Account writer, int payloadBytes, @Nullable Waiter waiter) {
         if (closed) {
             return false;
         }
@@ -106,18 +115,33 @@ final class AppendBuffer {
         boolean belowAverage = (writer.heldBytes + sizeBytes) * holderCount <= container.heldBytes;
         if ((container.heldBytes + sizeBytes) / (belowAverage ? 2 : 1) <= capacityBytes - usedBytes) {
             addHeldBytes(writer, sizeBytes);
+            if (waiter != null) {
+                waiter.returnable().complete(true);
+            }
             return true;
         }
-        if (oversizedHolder == null && writer.heldBytes == 0 && sizeBytes > container.heldBytes) {
-            oversizedHolder = writer;
-            oversizedBytes = sizeBytes;
-            return true;
+        if (container.oversized != null
+                || writer.heldBytes > 0
+                || sizeBytes <= container.heldBytes
+                || (!oversized.isEmpty() && (waiter == null || hasInterruptedCaller()))) {
+            return false;
         }
-        return false;
+        var append = new OversizedAppend(
+                writer, sizeBytes, waiter == null ? new CompletableFuture<>() : waiter.returnable());
+        container.oversized = append;
+        oversized.add(append);
+        oversized.get(0).returnable().complete(true);
+        return true;
     }
 
-    private long getTotalBytes(Account writer) {
-        return writer.heldBytes + (writer.equals(oversizedHolder) ? oversizedBytes : 0);
+    /** A sent append cannot be withdrawn, so one thread could otherwise leave one behind for each container. */
+    private boolean hasInterruptedCaller() {
+        return oversized.stream().skip(1).anyMatch(append -> append.returnable().isDone());
+    }
+
+    synchronized long getTotalBytes(Account writer) {
+        OversizedAppend append = writer.container.oversized;
+        return writer.heldBytes + (append != null && append.writer().equals(writer) ? append.sizeBytes() : 0);
     }
 
     private void addHeldBytes(Account writer, int deltaBytes) {
@@ -134,20 +158,30 @@ final class AppendBuffer {
             }
         }
         containersWithWaiters.removeIf(container -> container.waiters.isEmpty());
-        if (closed && usedBytes == 0 && oversizedHolder == null) {
+        if (closed && usedBytes == 0 && oversized.isEmpty()) {
             drained.complete(null);
         }
     }
 
     private boolean tryServe(Waiter waiter) {
-        if (!waiter.result().isDone() && (closed || tryAllocate(waiter.writer(), waiter.payloadBytes()))) {
+        if (!waiter.result().isDone() && (closed || tryAllocate(waiter.writer(), waiter.payloadBytes(), waiter))) {
             waiter.result().complete(!closed);
         }
         return waiter.result().isDone();
     }
 
-    /** A reservation that waits for memory. Only the buffer completes {@code result}. */
-    record Waiter(Account writer, int payloadBytes, CompletableFuture<Boolean> result) {}
+    /**
+     * A reservation that waits for memory. Only the buffer completes {@code result}.
+     *
+     * @param returnable completes when the caller may return after its submission. An interrupted one completes it with false
+     */
+    record Waiter(
+            Account writer,
+            int payloadBytes,
+            CompletableFuture<Boolean> result,
+            CompletableFuture<Boolean> returnable) {}
+
+    private record OversizedAppend(Account writer, int sizeBytes, CompletableFuture<Boolean> returnable) {}
 
     /** The memory of one writer. Guarded by the buffer. */
     static final class Account {
@@ -162,6 +196,8 @@ final class AppendBuffer {
     private static final class ContainerShare {
         private final Queue<Waiter> waiters = new ArrayDeque<>(0);
         private long heldBytes;
+
+        private @Nullable OversizedAppend oversized;
 
         /** The number of writers that hold memory. */
         private int holderCount;

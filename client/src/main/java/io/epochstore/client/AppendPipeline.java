@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries appends from application threads to the nodes: {@link SegmentWriter}, then on the event loop
  * {@link WriterSession}, {@link ContainerAppendQueue} and {@link AppendStream}. Appends cross to the loop in batches, as
- * {@link SendPacer} decides. Confined to the loop, except for {@link #reserveMemory}, {@link #submitAppend} and
+ * {@link SendPacer} decides. Confined to the loop, except for {@link #reserveMemory}, {@link #awaitReturn}, {@link #submitAppend} and
  * the getters of final fields.
  */
 final class AppendPipeline {
@@ -29,7 +30,7 @@ final class AppendPipeline {
     private final CallDispatcher dispatcher;
     private final RoutingTable routes;
     private final AppendBuffer buffer;
-    private final SharedUploadWindow uploadWindow = new SharedUploadWindow();
+    private final UploadCredits uploadCredits;
     private final SendPacer pacer;
     private final Duration timeout;
     private final Queue<PendingAppend> submitted = new ConcurrentLinkedQueue<>();
@@ -50,6 +51,7 @@ final class AppendPipeline {
         this.pacer = new SendPacer(config.linger, dispatcher.getLoop().nanoTime());
         this.lastBulkIndexByContainer = new int[routes.getContainerCount()];
         this.timeout = config.requestTimeout;
+        this.uploadCredits = new UploadCredits(timeout);
         dispatcher.getLoop().execute(() -> dispatcher.addPendingWork(this::failAllWriters));
     }
 
@@ -65,8 +67,8 @@ final class AppendPipeline {
         return buffer;
     }
 
-    SharedUploadWindow getUploadWindow() {
-        return uploadWindow;
+    UploadCredits getUploadCredits() {
+        return uploadCredits;
     }
 
     Duration getTimeout() {
@@ -74,11 +76,11 @@ final class AppendPipeline {
     }
 
     /**
-     * Blocks until memory is reserved. Returns false if the client closes or the request timeout elapses first.
+     * Blocks until memory is reserved. Returns empty if the client closes or the request timeout elapses first.
      *
      * @throws UnavailableException if the thread is interrupted first
      */
-    boolean reserveMemory(AppendBuffer.Account writer, int payloadBytes) {
+    Optional<AppendBuffer.Waiter> reserveMemory(AppendBuffer.Account writer, int payloadBytes) {
         checkState(!getLoop().isLoopThread(), "append would block the client's event loop");
         AppendBuffer.Waiter waiter = buffer.addWaiter(writer, payloadBytes);
         NodeTransport.Timer timer = getLoop().schedule(timeout, () -> buffer.cancelWaiter(waiter));
@@ -93,7 +95,20 @@ final class AppendPipeline {
         } finally {
             timer.cancel();
         }
-        return waiter.result().join();
+        return waiter.result().join() ? Optional.of(waiter) : Optional.empty();
+    }
+
+    /** Blocks while the submitted append of {@code reservation} uses its caller's memory. An interrupt only ends the wait. */
+    void awaitReturn(AppendBuffer.Waiter reservation) {
+        if (reservation.returnable().isDone()) {
+            return;
+        }
+        try {
+            getLoop().getCallbacks().awaitAppends(reservation.returnable());
+        } catch (InterruptedException interrupt) {
+            Thread.currentThread().interrupt();
+            reservation.returnable().complete(false);
+        }
     }
 
     void addActiveWriter(WriterSession writer) {

@@ -226,9 +226,13 @@ public final class SegmentWriter implements AutoCloseable {
         if (rejection != null) {
             return CompletableFuture.failedFuture(rejection);
         }
-        return pipeline.reserveMemory(session.bufferAccount, sizeBytes)
-                ? submitReserved(payload, expectedOffset, annotation)
-                : failAdmission();
+        Optional<AppendBuffer.Waiter> reservation = pipeline.reserveMemory(session.bufferAccount, sizeBytes);
+        if (reservation.isEmpty()) {
+            return failAdmission();
+        }
+        CompletableFuture<AppendResult> result = submitReserved(payload, expectedOffset, annotation);
+        pipeline.awaitReturn(reservation.get());
+        return result;
     }
 
     private CompletableFuture<AppendResult> submitReserved(

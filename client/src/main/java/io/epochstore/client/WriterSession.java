@@ -64,7 +64,7 @@ final class WriterSession {
     private @Nullable Long callbackWaitStartNanos;
 
     /** Null unless the writer is used for an upload. */
-    private SharedUploadWindow.@Nullable Upload uploadWindow;
+    private UploadCredits.@Nullable Upload uploadWindow;
 
     private @Nullable CompletableFuture<Void> uploadWindowOpening;
 
@@ -251,9 +251,8 @@ final class WriterSession {
 
     void acknowledgeOldest(long offset) {
         if (uploadWindow != null) {
-            long lateNanos = TimeUnit.NANOSECONDS.convert(pipeline.getTimeout()) / UploadWindow.TIMEOUT_DIVISOR;
             uploadWindow.recordAcknowledgement(
-                    window.element().hasTimedOut(lateNanos, pipeline.getLoop().nanoTime()));
+                    window.element().sizeBytes, pipeline.getLoop().nanoTime());
         }
         PendingAppend append = window.remove();
         windowBytes -= append.sizeBytes;
@@ -270,11 +269,11 @@ final class WriterSession {
         reportUploadWindow();
     }
 
-    /** Completes when the {@link UploadWindow} has room after {@code submittedSequence}, as it has after a failure. */
+    /** Completes when the {@link UploadCredits} have room after {@code submittedSequence}, as they have after a failure. */
     CompletableFuture<Void> whenUploadWindowOpens(long submittedSequence) {
         uploadSequence = Math.max(uploadSequence, submittedSequence);
         if (uploadWindow == null) {
-            uploadWindow = pipeline.getUploadWindow().addUpload();
+            uploadWindow = pipeline.getUploadCredits().addUpload();
         }
         if (uploadWindowOpening == null || uploadWindowOpening.isDone()) {
             uploadWindowOpening = new CompletableFuture<>();
@@ -289,9 +288,12 @@ final class WriterSession {
             return;
         }
         long awaitedCount = failure == null ? uploadSequence - acknowledgedSequence : 0;
-        uploadWindow.setUnacknowledgedCount(Math.max(awaitedCount, window.size() + backlog.size()));
+        uploadWindow.setUnacknowledged(
+                Math.max(awaitedCount, window.size() + backlog.size()),
+                failure == null ? pipeline.getBuffer().getTotalBytes(bufferAccount) : 0);
         // The later appends of another thread must not extend the wait without a bound.
-        if (uploadWindowOpening != null && (awaitedCount <= 0 || uploadWindow.hasRoom())) {
+        if (uploadWindowOpening != null
+                && (awaitedCount <= 0 || uploadWindow.hasRoom(pipeline.getLoop().nanoTime()))) {
             uploadWindowOpening.complete(null);
         }
     }

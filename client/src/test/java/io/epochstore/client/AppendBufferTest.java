@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.client.AppendBuffer.Account;
 import io.epochstore.client.AppendBuffer.Waiter;
-import io.epochstore.knownbug.KnownBug;
 import org.junit.jupiter.api.Test;
 
 final class AppendBufferTest {
@@ -49,19 +48,22 @@ final class AppendBufferTest {
     }
 
     @Test
-    void oversizedAppendsAreAcceptedOneAtATimeInRotation() {
+    void callersOfOversizedAppendsReturnOneAtATimeInRotation() {
         Account otherContainer = buffer.openAccount(1);
         assertThat(buffer.tryReserve(backlogged, MAX_APPEND_BYTES)).isTrue();
         Waiter sameContainerWaiter = buffer.addWaiter(neighbor, MAX_APPEND_BYTES);
         Waiter otherContainerWaiter = buffer.addWaiter(otherContainer, MAX_APPEND_BYTES);
-        assertThat(otherContainerWaiter.result()).isNotDone();
+        assertThat(otherContainerWaiter.returnable()).isNotDone();
 
         buffer.release(backlogged, MAX_APPEND_BYTES);
 
-        assertThat(otherContainerWaiter.result()).isCompletedWithValue(true);
-        assertThat(sameContainerWaiter.result()).isNotDone();
+        assertThat(otherContainerWaiter.returnable()).isCompletedWithValue(true);
+        assertThat(sameContainerWaiter.returnable()).isNotDone();
         assertThat(buffer.close()).isNotDone();
         buffer.release(otherContainer, MAX_APPEND_BYTES);
+        assertThat(sameContainerWaiter.returnable()).isCompletedWithValue(true);
+        assertThat(buffer.close()).isNotDone();
+        buffer.release(neighbor, MAX_APPEND_BYTES);
         assertThat(buffer.close()).isDone();
     }
 
@@ -79,9 +81,23 @@ final class AppendBufferTest {
 
         Waiter waiter = buffer.addWaiter(buffer.openAccount(1), MAX_APPEND_BYTES);
 
-        KnownBug.expectFailure(
-                "bug-oversized-append-blocks-others",
-                () -> assertThat(waiter.result()).isCompletedWithValue(true));
+        assertThat(waiter.result()).isCompletedWithValue(true);
+        buffer.release(waiter.writer(), MAX_APPEND_BYTES);
+        assertThat(waiter.returnable()).isCompletedWithValue(true);
+    }
+
+    @Test
+    void interruptedCallerLeavesOnlyOneOversizedAppendBehind() {
+        assertThat(buffer.tryReserve(backlogged, MAX_APPEND_BYTES)).isTrue();
+        Waiter interrupted = buffer.addWaiter(buffer.openAccount(1), MAX_APPEND_BYTES);
+        interrupted.returnable().complete(false);
+
+        Waiter next = buffer.addWaiter(buffer.openAccount(2), MAX_APPEND_BYTES);
+
+        assertThat(next.result()).isNotDone();
+        assertThat(buffer.tryReserve(buffer.openAccount(3), MAX_APPEND_BYTES)).isFalse();
+        buffer.release(interrupted.writer(), MAX_APPEND_BYTES);
+        assertThat(next.result()).isCompletedWithValue(true);
     }
 
     private int fillBuffer(Account writer) {

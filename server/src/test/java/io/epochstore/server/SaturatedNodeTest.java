@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstore.core.format.layout.EpochKey;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.GetClusterStatusResponse;
 import io.epochstore.protocol.v1.Route;
 import io.epochstore.runtime.eventloop.EventLoopPool;
+import io.epochstore.runtime.eventloop.TenantQueues;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,18 +37,20 @@ class SaturatedNodeTest {
             BooleanSupplier isTakenOver = () -> cluster.getStore().exists(nextEpochKey);
             EventLoopPool eventLoops = cluster.getEventLoops(route.getNodeId());
 
-            for (int index = 0; index < TASK_COUNT; index++) {
-                eventLoops.execute(() -> {
-                    if (!isTakenOver.getAsBoolean()) {
-                        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
-                    }
-                });
-            }
-            eventLoops.whenResponsive().join();
+            var finished = new CompletableFuture<Void>();
+            eventLoops.execute(() -> {
+                for (int index = 0; index < TASK_COUNT; index++) {
+                    TenantQueues.executeInTurn("reader", () -> {
+                        if (!isTakenOver.getAsBoolean()) {
+                            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+                        }
+                    });
+                }
+                TenantQueues.executeInTurn("reader", () -> finished.complete(null));
+            });
+            finished.join();
 
-            KnownBug.expectFailure(
-                    "bug-saturated-node-is-failed-over",
-                    () -> assertThat(isTakenOver.getAsBoolean()).isFalse());
+            assertThat(isTakenOver.getAsBoolean()).isFalse();
         }
     }
 }

@@ -23,6 +23,7 @@ final class ContainerTailSession<K> implements TailSession<K> {
     private final ContainerLifecycle lifecycle;
     private final TailSubscriber<K> subscriber;
     private final PublicIds ids;
+    private final String tenant;
 
     /** Confined to the container's executor. */
     private final Map<K, QueuedSubscription> queuedByKey = new HashMap<>();
@@ -33,6 +34,7 @@ final class ContainerTailSession<K> implements TailSession<K> {
 
     ContainerTailSession(ContainerLifecycle lifecycle, TailSubscriber<K> subscriber, PublicIds ids) {
         this.ids = ids;
+        this.tenant = subscriber.getTenant();
         this.lifecycle = lifecycle;
         this.subscriber = subscriber;
     }
@@ -40,8 +42,9 @@ final class ContainerTailSession<K> implements TailSession<K> {
     @Override
     public void subscribe(K key, long segmentId, long offset) {
         var queued = new QueuedSubscription();
-        lifecycle.executeNow(_ -> queuedByKey.put(key, queued));
-        lifecycle.submitRequest(
+        lifecycle.executeInTurn(tenant, _ -> queuedByKey.put(key, queued));
+        lifecycle.submitInTurn(
+                tenant,
                 owner -> {
                     long storedId = ids.getLineage().toStoredId(segmentId);
                     if (storedId == Lineage.NO_SEGMENT_ID && !ids.areStoredIds()) {
@@ -79,7 +82,7 @@ final class ContainerTailSession<K> implements TailSession<K> {
 
     @Override
     public CompletableFuture<Void> whenProcessed() {
-        return CompletableFuture.runAsync(() -> {}, task -> lifecycle.executeNow(_ -> task.run()));
+        return CompletableFuture.runAsync(() -> {}, task -> lifecycle.executeInTurn(tenant, _ -> task.run()));
     }
 
     @Override
@@ -90,7 +93,7 @@ final class ContainerTailSession<K> implements TailSession<K> {
     private void rejectOutdatedId(K key, long segmentId, QueuedSubscription queued) {
         var absence = new ContainerException(ErrorCode.SEGMENT_NOT_FOUND, "segment " + segmentId + " does not exist");
         var _ = ids.convertFailure(segmentId, absence)
-                .thenAccept(failure -> lifecycle.executeNow(_ -> {
+                .thenAccept(failure -> lifecycle.executeInTurn(tenant, _ -> {
                     if (queuedByKey.remove(key, queued)) {
                         subscriber.rejectSubscription(key, failure);
                     }
@@ -98,7 +101,7 @@ final class ContainerTailSession<K> implements TailSession<K> {
     }
 
     private void updateSubscriptions(Runnable updateQueued, Consumer<TailRegistry> updateStarted) {
-        lifecycle.executeNow(owner -> {
+        lifecycle.executeInTurn(tenant, owner -> {
             updateQueued.run();
             owner.map(EpochOwner::getTails).ifPresent(updateStarted);
         });

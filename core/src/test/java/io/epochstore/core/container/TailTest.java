@@ -11,7 +11,6 @@ import io.epochstore.core.api.TailSession;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
@@ -281,8 +280,7 @@ class TailTest {
         int servedCount = countSubscriptionsServedIn30Seconds(subscriptionCount, /* length= */ 1000);
 
         assertThat(servedCount).isPositive();
-        KnownBug.expectFailure(
-                "bug-slow-catch-ups-keep-permits", () -> assertThat(servedCount).isEqualTo(subscriptionCount));
+        assertThat(servedCount).isEqualTo(subscriptionCount);
     }
 
     /** Each subscription of a segment of {@code length} bytes raises its limit by one byte each second. */
@@ -425,9 +423,7 @@ class TailTest {
                     light.subscribe(0L, segmentId, 0);
                     boolean waitedForAll = cluster.await(light.whenProcessed().thenApply(_ -> heavyProcessed.isDone()));
 
-                    KnownBug.expectFailure(
-                            "bug-principal-delays-others",
-                            () -> assertThat(waitedForAll).isFalse());
+                    assertThat(waitedForAll).isFalse();
                 });
     }
 

@@ -1,9 +1,13 @@
 package io.epochstore.server.listener;
 
 import io.epochstore.protocol.UserText;
+import io.epochstore.protocol.v1.SegmentServiceGrpc;
+import io.epochstore.runtime.eventloop.TenantQueues;
 import io.epochstore.server.memory.EvictingBudget.Account;
+import io.grpc.Context;
 import io.grpc.ForwardingServerCall;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
@@ -105,6 +109,17 @@ final class GuardedCall extends ForwardingServerCall.SimpleForwardingServerCall<
         }
     }
 
+    /**
+     * The work of a call with one request starts when that is complete. A call that has reached its deadline by its turn is
+     * closed, and costs nothing more. Pings and the calls of operators and peers must show a busy node to be alive.
+     */
+    private static boolean isQueued(MethodDescriptor<?, ?> method) {
+        return method.getType().clientSendsOneMessage()
+                && SegmentServiceGrpc.SERVICE_NAME.equals(method.getServiceName())
+                && !method.getFullMethodName()
+                        .equals(SegmentServiceGrpc.getPingMethod().getFullMethodName());
+    }
+
     private synchronized void releaseIfSent() {
         if (super.isReady()) {
             queuedBytes.set(0);
@@ -139,7 +154,13 @@ final class GuardedCall extends ForwardingServerCall.SimpleForwardingServerCall<
 
         @Override
         public void onHalfClose() {
-            invokeHandler(handler::onHalfClose);
+            if (isQueued(getMethodDescriptor())) {
+                TenantQueues.executeInTurn(
+                        control.getMemory().getTenant(),
+                        Context.current().wrap(() -> invokeHandler(handler::onHalfClose)));
+            } else {
+                invokeHandler(handler::onHalfClose);
+            }
         }
 
         @Override

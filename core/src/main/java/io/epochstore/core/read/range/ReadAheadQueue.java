@@ -84,6 +84,12 @@ final class ReadAheadQueue {
         return returnedOffset;
     }
 
+    /** Returns whether the rest of the range is in memory. Does not block. */
+    boolean isFullyLoaded() {
+        return requestedOffset == endOffset
+                && requests.stream().allMatch(request -> request.bytes().state() == Future.State.SUCCESS);
+    }
+
     /** Waits until the next bytes are loaded, or returns false at the end of the range. */
     boolean loadHead() {
         if (returnedOffset == endOffset) {

@@ -90,6 +90,11 @@ public final class SegmentReader implements AutoCloseable {
         return queue.getReturnedOffset();
     }
 
+    /** Returns whether the rest of the range is in memory. No call may be outstanding. */
+    public boolean isFullyLoaded() {
+        return queue.isFullyLoaded();
+    }
+
     private <T> CompletableFuture<T> startRead(Supplier<T> read) {
         synchronized (this) {
             checkState(!reading, "another readNext call is outstanding");

@@ -25,8 +25,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings one subscription to the end of its segment, and holds a permit of the {@link CatchUpScheduler} meanwhile. Confined to
- * the epoch's executor.
+ * Brings one subscription to the end of its segment, and holds a permit of the {@link CatchUpScheduler} until it has loaded
+ * its bytes. From then on it only waits for the credit of its subscriber, and holds only memory. Confined to the epoch's executor.
  *
  * <p>The first step looks up the segment's length in a snapshot, and each further step waits for a buffer. The subscription then
  * takes the commits since that snapshot from memory and becomes live. If they have left memory, it needs another catch-up.
@@ -63,6 +63,7 @@ final class CatchUp {
     private @Nullable SegmentReader reader;
     private long readEndOffset = Long.MAX_VALUE;
     private OptionalLong firstLimitNanos = OptionalLong.empty();
+    private boolean hasPermit = true;
     private boolean stepRunning;
     private boolean pauseExpired;
     private boolean closed;
@@ -103,6 +104,13 @@ final class CatchUp {
             reader.close();
         }
         if (!stepRunning) {
+            releasePermit();
+        }
+    }
+
+    private void releasePermit() {
+        if (hasPermit) {
+            hasPermit = false;
             scheduler.releasePermit(subscription.subscriber);
         }
     }
@@ -136,6 +144,9 @@ final class CatchUp {
             scheduler.addSubscription(subscription);
         } else if (refused || getAcceptedBytes() == 0) {
             subscription.pause();
+            if (reader != null && reader.isFullyLoaded()) {
+                releasePermit();
+            }
             // A limit within a loaded buffer would otherwise cost a GET for each window.
             boolean withinBuffer = reader != null && reader.getNextOffset() < subscription.nextOffset;
             if (reader == null
@@ -159,11 +170,11 @@ final class CatchUp {
         }
     }
 
-    /** Returns whether readers wait, and the quantum has passed since the first call. */
+    /** Returns whether readers wait for what this one holds, and the quantum has passed since the first call. */
     private boolean recordLimitReached() {
         long nowNanos = services.context().environment().clock().nanoTime();
         firstLimitNanos = OptionalLong.of(firstLimitNanos.orElse(nowNanos));
-        return scheduler.hasWaitingReaders()
+        return (hasPermit ? scheduler.hasWaitingReaders() : services.readers().countMemoryWaiters() > 0)
                 && nowNanos - firstLimitNanos.getAsLong() >= scheduler.computeQuantumNanos();
     }
 
@@ -183,7 +194,9 @@ final class CatchUp {
     private void readNext(long endOffset) {
         if (reader == null) {
             if (subscription.maxCatchUpBytes == Long.MAX_VALUE
-                    && services.readers().countMemoryWaiters() > 0) {
+                    && scheduler.hasWaitingReaders()
+                    && (services.readers().countMemoryWaiters() > 0
+                            || subscription.limitOffset - startOffset < MIN_READ_BYTES)) {
                 // Its rate is unknown, and bytes beyond its limit could hold the memory for a whole quantum.
                 subscription.maxCatchUpBytes = Math.max(MIN_READ_BYTES, subscription.limitOffset - startOffset);
             }
@@ -192,6 +205,11 @@ final class CatchUp {
                     .openReader(subscription.subscriber.tenant, subscription.segmentId, startOffset, readEndOffset);
         }
         SegmentReader current = reader;
+        if (!hasPermit) {
+            advance(!deliverLoaded(current));
+            dispatcher.flushListeners();
+            return;
+        }
         trackStep(current.loadNext(), _ -> advance(!deliverLoaded(current)));
     }
 
@@ -234,7 +252,7 @@ final class CatchUp {
         services.context().executor().execute(() -> {
             stepRunning = false;
             if (closed) {
-                scheduler.releasePermit(subscription.subscriber);
+                releasePermit();
             } else {
                 handleOutcome.run();
                 dispatcher.flushListeners();

@@ -29,6 +29,11 @@ public final class TailSubscriber<K> {
         this.tenant = tenant;
     }
 
+    /** Thread-safe. */
+    public String getTenant() {
+        return tenant;
+    }
+
     /** Reports at once that the subscription {@code key} could not start. */
     public void rejectSubscription(K key, ContainerException failure) {
         listener.onFailure(key, failure);
