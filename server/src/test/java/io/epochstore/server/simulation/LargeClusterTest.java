@@ -17,6 +17,7 @@ class LargeClusterTest {
     private static final int NODE_COUNT = Integer.getInteger("simulation.nodeCount", 60);
     private static final int CONTAINER_COUNT = Integer.getInteger("simulation.containerCount", 256);
     private static final long SEED = Long.getLong("simulation.firstSeed", 1);
+    private static final Duration START_INTERVAL = Duration.ofMillis(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     @Test
@@ -32,7 +33,11 @@ class LargeClusterTest {
 
     private static void loseZone(SimulatedCluster cluster, History history, Scheduler scheduler) {
         AssignmentObserver assignments = cluster.getAssignments();
-        cluster.startProcesses();
+        cluster.getZooKeeper().startServer(SimulatedZooKeeper.Snapshot.EMPTY);
+        for (String host : cluster.getNodeHosts()) {
+            cluster.startNode(host, host);
+            scheduler.sleep(START_INTERVAL);
+        }
         Duration startTime = measureTimeUntil(
                 () -> cluster.isConverged()
                         && assignments.getAssignment().getMembersList().stream()
@@ -63,7 +68,7 @@ class LargeClusterTest {
                 "RESULT %d nodes and %d containers: started in %d ms; %d nodes failed over in %d ms and %d writes%n",
                 NODE_COUNT,
                 CONTAINER_COUNT,
-                startTime.toMillis(),
+                startTime.plus(START_INTERVAL.multipliedBy(NODE_COUNT)).toMillis(),
                 lostHosts.size(),
                 failoverTime.toMillis(),
                 assignments.getAssignment().getWriteCount() - before.getWriteCount());

@@ -166,9 +166,9 @@ final class SimulatedZooKeeper {
     List<String> getChildren(String path, Watcher watcher) throws KeeperException {
         getZnode(path);
         childWatches.put(path, watcher);
-        return znodes.keySet().stream()
-                .filter(candidate -> getParent(candidate).equals(path))
-                .map(ZKPaths::getNodeFromPath)
+        return znodes.subMap(path + '/', path + (char) ('/' + 1)).keySet().stream()
+                .map(descendant -> descendant.substring(path.length() + 1))
+                .filter(name -> name.indexOf('/') < 0)
                 .toList();
     }
 
