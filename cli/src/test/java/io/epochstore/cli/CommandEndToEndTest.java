@@ -411,6 +411,8 @@ class CommandEndToEndTest {
         "segment retention NAME --max-size 1 --keep-all, 2, --keep-all",
         "container move 0 absent, 3, absent",
         "node drain absent, 3, absent",
+        "node undrain absent, 3, absent",
+        "cluster check absent, 3, absent",
         "container compact 4, 2, container 4",
         "container collect, 2, --all",
         "cluster status --server 127.0.0.1, 2, host:port",

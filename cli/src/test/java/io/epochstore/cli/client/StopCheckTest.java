@@ -78,8 +78,30 @@ class StopCheckTest {
         assertThat(findProblems("node-0")).isEmpty();
     }
 
+    @Test
+    void otherZonesNeedProcessorsForLoadOfLostZone() {
+        for (int index = 0; index < 6; index++) {
+            topology.getNodesBuilder(index).setZone("zone-" + index % 3);
+        }
+        ClusterStatus earlier = createStatus();
+        reports.values()
+                .forEach(report ->
+                        report.setProcessorCount(4).setClockMillis(1000).setCpuTimeMillis(2600));
+        assertThat(new CpuHeadroom(earlier, createStatus()).findZoneProblems(100))
+                .isEmpty();
+
+        topology.getNodesBuilder(0).setWeightPercent(50);
+        assertThat(new CpuHeadroom(earlier, createStatus()).findZoneProblems(100))
+                .containsExactly(
+                        "without zone zone-1, the other nodes would need 111% of their processors",
+                        "without zone zone-2, the other nodes would need 111% of their processors");
+    }
+
     private List<String> findProblems(String... nodeIds) {
-        var status = new ClusterStatus(topology.build(), Maps.transformValues(reports, NodeReport.Builder::build));
-        return new StopCheck(status, Set.of(nodeIds)).findProblems(Optional.empty());
+        return new StopCheck(createStatus(), Set.of(nodeIds)).findProblems(Optional.empty());
+    }
+
+    private ClusterStatus createStatus() {
+        return new ClusterStatus(topology.build(), Maps.transformValues(reports, NodeReport.Builder::build));
     }
 }

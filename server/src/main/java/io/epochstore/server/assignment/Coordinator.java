@@ -56,6 +56,10 @@ public final class Coordinator implements AutoCloseable {
     private volatile boolean registrationsWatched;
     private volatile Runnable heartbeatRequestListener = () -> {};
 
+    /** Guarded by this. */
+    private CompletableFuture<Heartbeat> lastHeartbeatPoll =
+            CompletableFuture.completedFuture(Heartbeat.getDefaultInstance());
+
     public Coordinator(
             ZooKeeperSession session, Environment environment, String clusterId, int containerCount, Member self) {
         this.view = ClusterView.createEmpty(containerCount);
@@ -210,9 +214,15 @@ public final class Coordinator implements AutoCloseable {
         }
     }
 
-    /** Returns the last heartbeat that {@code peer} has relayed, or an empty one, and asks it for another. */
-    public CompletableFuture<Heartbeat> pollHeartbeat(Member peer) {
-        return submitRequest(() -> znodes.pollHeartbeat(peer));
+    /**
+     * Returns the last heartbeat that {@code peer} has relayed, or an empty one, and asks it for another. One poll at a time joins
+     * the session's requests, so that the polls of a lost zone do not delay the write that fails it over.
+     */
+    public synchronized CompletableFuture<Heartbeat> pollHeartbeat(Member peer) {
+        lastHeartbeatPoll = lastHeartbeatPoll
+                .handle((_, _) -> peer)
+                .thenCompose(_ -> submitRequest(() -> znodes.pollHeartbeat(peer)));
+        return lastHeartbeatPoll;
     }
 
     /** Runs {@code listener}, which must not block, when a peer may have called {@link #pollHeartbeat} for this member. */
