@@ -128,7 +128,7 @@ class PrefixSubscriptionTest {
 
         try (var _ = client.subscribePrefix(stored, receivers.getFirst())) {
             for (Receiver receiver : receivers) {
-                receiver.awaitBytes(2 * segmentCount);
+                receiver.awaitBytes(2L * segmentCount);
                 assertThat(receiver.contents).hasSize(segmentCount);
                 assertThat(receiver.contents.values()).containsOnly(ByteString.copyFromUtf8("ab"));
             }
