@@ -11,11 +11,11 @@ import io.epochstore.core.api.SegmentImports.Metadata;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.metadata.ExtentRow;
-import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.format.metadata.TimeIndex;
 import io.epochstore.core.read.range.ExtentReader;
+import io.epochstore.core.state.segment.CommitTimeBound;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -176,7 +176,9 @@ public final class SegmentRestore {
         Iterator<CommitTime> times = scanExtents()
                 .flatMap(extent -> extent.timeIndex().samples().stream())
                 .filter(sample -> sample.endOffset() > segment.startOffset())
-                .map(sample -> new CommitTime(sample.endOffset(), findLatestTimeMillis(sample.timeMillis())))
+                .map(sample -> new CommitTime(
+                        sample.endOffset(),
+                        CommitTimeBound.findPortableTimeMillis(version.getRows(), sample.timeMillis())))
                 .iterator();
         for (Iterator<List<CommitTime>> batches = Iterators.partition(times, Metadata.MAX_COMMIT_TIME_COUNT);
                 batches.hasNext(); ) {
@@ -184,14 +186,6 @@ public final class SegmentRestore {
             target.importMetadata(segmentId, new Metadata(List.of(), startOffset, batch));
             startOffset = batch.getLast().endOffset();
         }
-    }
-
-    /** The target does not have the suspect intervals of the original, so a time within one becomes its end. */
-    private long findLatestTimeMillis(long timeMillis) {
-        MetadataView rows = version.getRows();
-        return rows.scanSuspectEnds(timeMillis)
-                .takeWhile(endMillis -> rows.findMinCommitTimeMillis(endMillis) <= timeMillis)
-                .reduce(timeMillis, Math::max);
     }
 
     private void importAttributes(long segmentId) {

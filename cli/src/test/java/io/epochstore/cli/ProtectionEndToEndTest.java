@@ -1,12 +1,26 @@
 package io.epochstore.cli;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.epochstore.cli.RepairEndToEndTest.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.client.AttributeUpdate;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.OffsetRange;
+import io.epochstore.client.RecoverableSegment;
+import io.epochstore.client.RemovalClient;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
+import io.epochstore.client.SegmentSelector;
+import io.epochstore.core.format.layout.KeyListing;
 import io.epochstore.localcluster.LocalCluster;
+import io.epochstore.localcluster.LocalNode;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.protocol.v1.ChangeRulesRequest;
 import io.epochstore.protocol.v1.ProtectionServiceGrpc;
@@ -14,7 +28,15 @@ import io.epochstore.protocol.v1.RuleKey;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +81,99 @@ class ProtectionEndToEndTest {
             runCommand(0, "segment", "delete", "trucks/0", server);
             runCommand(0, "defaults", "clear", "trucks/", server);
             runCommand(ExitCodes.NOT_FOUND, "defaults", "clear", "trucks/", server);
+        }
+    }
+
+    @Test
+    void removalsAreUndoneAndErasedDuringKills(@TempDir Path directory) throws InterruptedException, IOException {
+        byte[] bytes = RunningCluster.createRandomBytes(20_000_000);
+        String input = Files.write(directory.resolve("input"), bytes).toString();
+        try (RunningCluster cluster = RunningCluster.start(directory, 3)) {
+            EpochstoreClient client = cluster.client();
+            String server = "--server=" + String.join(",", cluster.processes().getNodeAddresses());
+            StoreUri root = StoreUri.parse(cluster.processes().getStoreUri());
+            String repository = "--repository=" + root.appendPrefix("backups/");
+            long deletedId = client.createSegment("acme/deleted").join().segmentId();
+            long truncatedId = client.createSegment("acme/truncated").join().segmentId();
+            runCommand(0, "segment", "append", "acme/deleted", input, server);
+            runCommand(0, "segment", "append", "acme/truncated", input, "--event-time=2027-01-01T00:00:00Z", server);
+            client.updateAttributes(deletedId, new AttributeUpdate().put(1, 2, ByteString.copyFromUtf8("value")))
+                    .join();
+            runCommand(0, "segment", "delete", "acme/deleted", server);
+            runCommand(0, "segment", "truncate", "acme/truncated", "1000", server);
+
+            assertThat(runCommand(0, "segment", "recoverable", server)).contains("deletion", "truncation");
+            assertThat(runCommand(0, "gc", "status", "--json", server)).contains("\"recoverableBytes\":20001000");
+            assertThat(runCommand(0, "segment", "usage", "--json", server))
+                    .contains(
+                            "\"prefix\":\"acme/\",\"segmentCount\":1,\"retainedBytes\":19999000,\"recoverableBytes\":20001000");
+
+            RecoverableSegment deleted = client.getRemovals()
+                    .listRecoverable(SegmentSelector.ofName("acme/deleted"))
+                    .getFirst();
+            var copiedBytes = new AtomicLong();
+            assertThatThrownBy(() -> client.getRemovals()
+                            .recoverSegment(
+                                    deleted,
+                                    "acme/deleted",
+                                    false,
+                                    byteCount ->
+                                            checkState(copiedBytes.addAndGet(byteCount) < 10_000_000, "interrupted")))
+                    .hasMessage("interrupted");
+            cluster.getOwner(deletedId).kill();
+            runCommand(0, "segment", "recover", "acme/deleted", server);
+            runCommand(0, "segment", "recover", "acme/deleted", server);
+            long copyId = client.getSegmentInfo("acme/deleted").join().segmentId();
+            assertThat(client.read(copyId, 0, 2 * bytes.length).join().toByteArray())
+                    .isEqualTo(bytes);
+            assertThat(client.getAttribute(copyId, 1, 2).join()).contains(ByteString.copyFromUtf8("value"));
+
+            runCommand(ExitCodes.NOT_FOUND, "segment", "recover", "acme/other", server);
+            runCommand(ExitCodes.INVALID_INPUT, "segment", "recover", "acme/truncated", server);
+            runCommand(ExitCodes.CONFLICT, "segment", "recover", "acme/truncated", "--as=acme/deleted", server);
+            runCommand(0, "segment", "recover", "--prefix=acme/t", "--suffix=.head", "--removed-only", server);
+            long headId = client.getSegmentInfo("acme/truncated.head").join().segmentId();
+            assertThat(client.read(headId, 0, 2000).join().toByteArray()).isEqualTo(Arrays.copyOf(bytes, 1000));
+            assertThat(client.findEventTimeRange(headId, Instant.EPOCH, Instant.parse("2028-01-01T00:00:00Z"))
+                            .join())
+                    .isEqualTo(new OffsetRange(0, 1000));
+
+            runCommand(0, "backup", "create", repository, "--store=" + root, server);
+            runCommand(0, "hold", "set", "case", "--segment=acme/truncated", server);
+            runCommand(ExitCodes.CONFLICT, "segment", "erase", "--prefix=acme/", "--yes", server);
+            runCommand(0, "hold", "release", "case", server);
+            runCommand(ExitCodes.INVALID_INPUT, "segment", "erase", "--prefix=acme/", server);
+            assertThat(runCommand(0, "segment", "erase", "--prefix=acme/", "--dry-run", server))
+                    .contains("Would erase 4 segments");
+            assertThat(findKeysWith(cluster, "acme/")).isNotEmpty();
+
+            RemovalClient.ErasurePlan plan =
+                    client.getRemovals().planErasure(List.of(SegmentSelector.ofPrefix("acme/")));
+            LocalNode owner = cluster.getOwner(truncatedId);
+            CompletableFuture<Void> erasure = CompletableFuture.runAsync(
+                    () -> client.getRemovals().eraseSegments(plan, () -> {}), Thread::startVirtualThread);
+            RunningCluster.waitUntil(
+                    () -> client.listSegments("acme/").findAny().isEmpty());
+            owner.kill();
+            erasure.join();
+
+            assertThat(findKeysWith(cluster, "acme/")).isEmpty();
+            assertThat(findKeysWith(cluster, new String(bytes, 500, 32, StandardCharsets.ISO_8859_1)))
+                    .isEmpty();
+            assertThat(runCommand(0, "segment", "erase", "acme/deleted", repository, server))
+                    .contains("backups [1] hold the segments");
+        }
+    }
+
+    /** Searches the raw objects of all containers. The test's payload is incompressible. */
+    private static List<String> findKeysWith(RunningCluster cluster, String text) {
+        try (S3Stores stores = cluster.openStores()) {
+            ObjectStore store = stores.getRetryingStore();
+            return KeyListing.streamKeys(store, "c")
+                    .filter(key -> store.readBytes(key, ByteRange.all())
+                            .filter(object -> new String(object, StandardCharsets.ISO_8859_1).contains(text))
+                            .isPresent())
+                    .toList();
         }
     }
 

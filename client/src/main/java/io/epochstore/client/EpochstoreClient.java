@@ -155,6 +155,11 @@ public final class EpochstoreClient implements AutoCloseable {
         return admin;
     }
 
+    /** Returns the calls that undo removals, erase segments and measure stored bytes. */
+    public RemovalClient getRemovals() {
+        return new RemovalClient(this, ownerCalls);
+    }
+
     /** Returns the calls for legal holds and prefix defaults. */
     public RuleClient getRules() {
         return new RuleClient(ownerCalls);

@@ -151,7 +151,7 @@ public final class RuleClient {
     }
 
     private List<Integer> listContainerIds(RuleKey key) {
-        return key.getIsPrefix() ? calls.listContainerIds() : List.of(calls.getContainerOfName(key.getName()));
+        return calls.listContainerIds(new SegmentSelector(key.getName(), key.getIsPrefix()));
     }
 
     private CompletableFuture<Void> changeRules(

@@ -160,6 +160,14 @@ public final class LocalCluster implements AutoCloseable {
         nodeStoreUri = uri;
     }
 
+    /** Returns {@code options} with an undo grace period of zero, unless they set one, so that removed bytes are collected at once. */
+    public static List<String> disableGracePeriod(List<String> options) {
+        String option = "--undo-grace-period=";
+        return options.stream().anyMatch(given -> given.startsWith(option))
+                ? options
+                : Stream.concat(options.stream(), Stream.of(option + "0")).toList();
+    }
+
     /** Adds {@code options} to the command line of each node that starts from now on. */
     public void setNodeOptions(List<String> options) {
         nodeOptions = List.copyOf(options);

@@ -33,7 +33,7 @@ public final class NodeHost implements AutoCloseable {
                         ImmutableList.<String>builder()
                                 .add("node")
                                 .addAll(options)
-                                .addAll(spec.nodeOptions())
+                                .addAll(LocalCluster.disableGracePeriod(spec.nodeOptions()))
                                 .build()),
                 spec::zooKeeperAddress,
                 null);

@@ -23,6 +23,12 @@ final class RepositoryOption {
             description = "The bucket or prefix of the backups: s3://bucket[/prefix][?endpoint=URL&region=NAME].")
     private String uri;
 
+    static RepositoryOption of(String uri) {
+        var option = new RepositoryOption();
+        option.uri = uri;
+        return option;
+    }
+
     StoreUri parseUri() {
         List<StoreUri> uris = StoreUri.parseList(uri);
         checkArgument(uris.size() == 1, "--repository must be one URI, but lists %s", uris.size());

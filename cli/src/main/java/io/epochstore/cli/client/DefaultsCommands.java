@@ -1,5 +1,6 @@
 package io.epochstore.cli.client;
 
+import io.epochstore.cli.config.Quantities;
 import io.epochstore.cli.config.SegmentName;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
@@ -8,6 +9,7 @@ import io.epochstore.cli.output.TextTable;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.RuleClient;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -80,12 +82,17 @@ public final class DefaultsCommands {
 
     private static String formatDefaults(List<RuleClient.Defaults> all) {
         return TextTable.formatTable(
-                "PREFIX MAX_AGE_MILLIS MAX_SIZE_BYTES EMPTY_SEALED STATE",
+                "PREFIX MAX_AGE MAX_SIZE_BYTES EMPTY_SEALED STATE",
                 all.stream()
                         .map(defaults -> List.of(
                                 "'" + defaults.prefix() + "'",
-                                defaults.retention().maxAgeMillis(),
-                                defaults.retention().maxSizeBytes(),
+                                defaults.retention().maxAgeMillis() == 0
+                                        ? "-"
+                                        : Quantities.formatDuration(Duration.ofMillis(
+                                                defaults.retention().maxAgeMillis())),
+                                defaults.retention().maxSizeBytes() == 0
+                                        ? "-"
+                                        : defaults.retention().maxSizeBytes(),
                                 defaults.deletesEmptySegments() ? "delete" : "keep",
                                 HoldCommands.describeState(defaults.missingContainerIds()))));
     }

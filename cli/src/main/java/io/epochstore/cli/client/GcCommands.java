@@ -1,5 +1,7 @@
 package io.epochstore.cli.client;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;
@@ -7,6 +9,7 @@ import io.epochstore.cli.output.TextTable;
 import io.epochstore.client.ClusterStatus;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.protocol.v1.ContainerReport;
+import io.epochstore.protocol.v1.MeasureRemovedBytesResponse;
 import io.epochstore.protocol.v1.Route;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +19,7 @@ import picocli.CommandLine.Mixin;
 /** The {@code gc} subcommands. */
 @Command(name = "gc", description = "Inspect garbage collection.")
 public final class GcCommands {
-    /** The garbage-related fields of a {@link ContainerReport}. */
+    /** The garbage-related fields of a {@link ContainerReport}, with the current sizes. */
     record Backlog(
             int containerId,
             String nodeId,
@@ -31,13 +34,16 @@ public final class GcCommands {
             long auditRotationEndTimeMillis,
             int auditRequestCount,
             long auditRequestKeyCount,
-            long unreferencedPackBytes) {
-        static Backlog of(Route route, ContainerReport report) {
+            long unreferencedPackBytes,
+            long recoverableBytes,
+            long unmarkedBytes,
+            long pinnedBytes) {
+        static Backlog of(Route route, ContainerReport report, MeasureRemovedBytesResponse removed) {
             return new Backlog(
                     route.getContainerId(),
                     route.getNodeId(),
                     report.getGarbageChunkCount(),
-                    report.getGarbageBytes(),
+                    removed.getGarbageBytes(),
                     report.getOldestGarbageAgeMillis(),
                     report.getCollectedChunkCount(),
                     report.getMarkingPending(),
@@ -47,7 +53,10 @@ public final class GcCommands {
                     report.getAuditRotationEndTimeMillis(),
                     report.getAuditRequestCount(),
                     report.getAuditRequestKeyCount(),
-                    report.getUnreferencedPackBytes());
+                    removed.getUnreferencedPackBytes(),
+                    removed.getRecoverableBytes(),
+                    removed.getUnmarkedBytes(),
+                    removed.getPinnedBytes());
         }
 
         List<Object> toRow() {
@@ -62,7 +71,14 @@ public final class GcCommands {
                     retentionPaused ? "paused" : "active",
                     auditRotationKeyCount + "/" + auditEstimatedKeyCount,
                     auditRequestCount == 0 ? "-" : Long.toString(auditRequestKeyCount),
-                    unreferencedPackBytes);
+                    unreferencedPackBytes,
+                    recoverableBytes,
+                    unmarkedBytes,
+                    pinnedBytes);
+        }
+
+        long sumRemovedBytes() {
+            return recoverableBytes + unmarkedBytes + unreferencedPackBytes + garbageBytes + pinnedBytes;
         }
     }
 
@@ -70,17 +86,20 @@ public final class GcCommands {
             long garbageChunkCount,
             long garbageBytes,
             long unreferencedPackBytes,
+            long recoverableBytes,
+            long unmarkedBytes,
+            long pinnedBytes,
+            long removedBytes,
             int unavailableContainerCount,
             List<Backlog> containers) {}
 
     @Command(
             name = "status",
             description =
-                    "Print each container's chunks that await deletion. Exits with 5 if a container does not report.")
+                    "Print the removed bytes that each container still stores. Exits with 5 if a container does not report.")
     void printStatus(@Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
         try (EpochstoreClient client = connection.connectClient()) {
-            Summary summary =
-                    summarizeBacklogs(client.getAdmin().getClusterStatus().join());
+            Summary summary = summarizeBacklogs(client);
             printer.printResult(summary, formatSummary(summary));
             if (summary.unavailableContainerCount() > 0) {
                 throw new CommandFailedException(
@@ -90,28 +109,51 @@ public final class GcCommands {
         }
     }
 
-    private static Summary summarizeBacklogs(ClusterStatus status) {
-        List<Backlog> backlogs = status.topology().getRoutesList().stream()
-                .flatMap(route -> status.findContainerReport(route).map(report -> Backlog.of(route, report)).stream())
-                .sorted(Comparator.comparingInt(Backlog::containerId))
+    private static Summary summarizeBacklogs(EpochstoreClient client) {
+        ClusterStatus status = client.getAdmin().getClusterStatus().join();
+        List<Route> routes = status.topology().getRoutesList().stream()
+                .filter(route -> status.findContainerReport(route).isPresent())
+                .sorted(Comparator.comparingInt(Route::getContainerId))
+                .toList();
+        List<Backlog> backlogs = Streams.zip(
+                        routes.stream(),
+                        client
+                                .getRemovals()
+                                .measureRemovedBytes(Lists.transform(routes, Route::getContainerId))
+                                .stream(),
+                        (route, removed) -> Backlog.of(
+                                route, status.findContainerReport(route).orElseThrow(), removed))
                 .toList();
         return new Summary(
                 backlogs.stream().mapToLong(Backlog::garbageChunkCount).sum(),
                 backlogs.stream().mapToLong(Backlog::garbageBytes).sum(),
                 backlogs.stream().mapToLong(Backlog::unreferencedPackBytes).sum(),
+                backlogs.stream().mapToLong(Backlog::recoverableBytes).sum(),
+                backlogs.stream().mapToLong(Backlog::unmarkedBytes).sum(),
+                backlogs.stream().mapToLong(Backlog::pinnedBytes).sum(),
+                backlogs.stream().mapToLong(Backlog::sumRemovedBytes).sum(),
                 status.topology().getContainerCount() - backlogs.size(),
                 backlogs);
     }
 
     private static String formatSummary(Summary summary) {
         String table = TextTable.formatTable(
-                "CONTAINER NODE CHUNKS MB OLDEST_SECONDS COLLECTED MARKING RETENTION ROTATION_KEYS AUDIT_KEYS UNREFERENCED_PACK_BYTES",
+                "CONTAINER NODE CHUNKS MB OLDEST_SECONDS COLLECTED MARKING RETENTION ROTATION_KEYS AUDIT_KEYS UNREFERENCED_PACK_BYTES RECOVERABLE_BYTES UNMARKED_BYTES PINNED_BYTES",
                 summary.containers().stream().map(Backlog::toRow));
-        return "%s chunks (%s MB) await deletion\n%s unreferenced bytes await the compaction of their packs\n\n%s"
-                .formatted(
+        return """
+                %s chunks (%s MB) await deletion
+                %s unreferenced bytes await the compaction of their packs
+                %s bytes are recoverable, %s await marking or share an extent with retained bytes, and %s are pinned
+                %s removed bytes are still stored in all
+
+                %s""".formatted(
                         summary.garbageChunkCount(),
                         TextTable.formatMegabytes(summary.garbageBytes()),
                         summary.unreferencedPackBytes(),
+                        summary.recoverableBytes(),
+                        summary.unmarkedBytes(),
+                        summary.pinnedBytes(),
+                        summary.removedBytes(),
                         table);
     }
 }

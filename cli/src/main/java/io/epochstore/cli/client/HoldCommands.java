@@ -38,11 +38,7 @@ public final class HoldCommands {
         private List<String> prefixes = new ArrayList<>();
 
         List<SegmentSelector> listSelectors() {
-            return Stream.concat(
-                            names.stream().map(SegmentName::requireDecoded).map(SegmentSelector::ofName),
-                            prefixes.stream().map(SegmentName::requireDecoded).map(SegmentSelector::ofPrefix))
-                    .distinct()
-                    .toList();
+            return toSelectors(names, prefixes);
         }
     }
 
@@ -137,6 +133,14 @@ public final class HoldCommands {
                         ExitCodes.CONFLICT, "a hold is only partly in force; repeat its 'hold set' or 'hold release'");
             }
         }
+    }
+
+    static List<SegmentSelector> toSelectors(List<String> names, List<String> prefixes) {
+        return Stream.concat(
+                        names.stream().map(SegmentName::requireDecoded).map(SegmentSelector::ofName),
+                        prefixes.stream().map(SegmentName::requireDecoded).map(SegmentSelector::ofPrefix))
+                .distinct()
+                .toList();
     }
 
     static String describeState(List<Integer> missingContainerIds) {

@@ -46,6 +46,10 @@ import picocli.CommandLine.Spec;
             BulkCommands.Retention.class,
             BulkCommands.Delete.class,
             ChunksCommand.class,
+            RecoverableCommand.class,
+            RecoverCommand.class,
+            EraseCommand.class,
+            UsageCommand.class,
             SubscribeCommand.class
         })
 public final class SegmentCommands {

@@ -6,6 +6,7 @@ import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.container.MemorySettings;
 import io.epochstore.core.format.chunk.SegmentChunkSettings;
 import io.epochstore.core.format.chunk.ZstdCompressor;
+import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.write.commit.CommitPolicy;
 import io.epochstore.core.write.commit.CommitSettings;
 import io.epochstore.objectstore.StorageClass;
@@ -88,6 +89,21 @@ public final class ContainerOptions {
             description = "The S3 storage class of large, long-lived segment chunks: ${COMPLETION-CANDIDATES}.")
     private StorageClass storageClass = StorageClass.STANDARD;
 
+    @Option(
+            names = "--undo-grace-period",
+            paramLabel = "DURATION",
+            converter = GracePeriodConverter.class,
+            description =
+                    "How long the bytes of a deletion, a truncation or a shortened retention limit stay recoverable; 0 turns that off.")
+    private Duration undoGracePeriod = Duration.ofHours(24);
+
+    static final class GracePeriodConverter implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            return text.matches("0+ ?[a-z]*") ? Duration.ZERO : new Quantities.DurationConverter().convert(text);
+        }
+    }
+
     static final class StorageClassConverter implements ITypeConverter<StorageClass> {
         @Override
         public StorageClass convert(String name) {
@@ -129,6 +145,7 @@ public final class ContainerOptions {
                         derived.rowCacheBytes(),
                         derived.tableWriteBytes(),
                         derived.takeoverBytes()))
+                .withGc(GcSettings.DEFAULT.withGracePeriod(undoGracePeriod))
                 .withSegmentChunks(SegmentChunkSettings.DEFAULT
                         .withCompressionLevel(compressionLevel)
                         .withStorageClass(storageClass))

@@ -81,6 +81,8 @@ public interface Container extends SegmentStore {
 
     RuleStore getRules();
 
+    RemovalStore getRemovals();
+
     /** Pauses or resumes truncation by retention policies. The setting ends with this instance. */
     CompletableFuture<Void> setRetentionPaused(boolean paused);
 

@@ -13,7 +13,7 @@ public enum ErrorCode {
     SEGMENT_SEALED,
     /** A repair has suspended the segment, and no operator has resolved it. The exception's offset is the stored length. */
     SEGMENT_SUSPENDED,
-    /** A hold refuses the removal of the segment's bytes. */
+    /** A hold refuses the removal of the segment's bytes, or a pin their erasure. */
     SEGMENT_HELD,
     /** The container lacks commits of which the caller has a receipt. */
     COMMIT_LOST,

@@ -16,4 +16,13 @@ public record RetentionPolicy(long maxAgeMillis, long maxSizeBytes) {
                     "negative retention limit: maxAgeMillis " + maxAgeMillis + ", maxSizeBytes " + maxSizeBytes);
         }
     }
+
+    /** Returns whether this policy can truncate a byte that {@code other} retains. */
+    public boolean hasShorterLimitThan(RetentionPolicy other) {
+        return isShorter(maxAgeMillis, other.maxAgeMillis) || isShorter(maxSizeBytes, other.maxSizeBytes);
+    }
+
+    private static boolean isShorter(long limit, long otherLimit) {
+        return limit != 0 && (otherLimit == 0 || limit < otherLimit);
+    }
 }

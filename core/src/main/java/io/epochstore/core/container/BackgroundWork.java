@@ -37,6 +37,7 @@ final class BackgroundWork {
     private final Marker marker;
     private final Collector collector;
     private final Auditor auditor;
+    private final Scrubber scrubber;
 
     BackgroundWork(NodeResources node, EpochContext epoch, MaintenanceHost host, BooleanSupplier retentionPaused) {
         this.context = new MaintenanceContext(host, epoch);
@@ -53,6 +54,7 @@ final class BackgroundWork {
         this.marker =
                 new Marker(context, settings, node.gcBudget(), collector::updateBacklog, compactor::updateBacklog);
         this.auditor = new Auditor(context, settings);
+        this.scrubber = new Scrubber(context, marker, compactor, collector, auditor, settings.interval());
     }
 
     void start() {
@@ -86,6 +88,10 @@ final class BackgroundWork {
         marker.markAll();
         collector.collectAll();
         collector.verifyNoMarkSkipped();
+    }
+
+    void scrubNow(Scrubber.Request request) {
+        scrubber.scrubObjects(request);
     }
 
     void importCommitTimes(long segmentId, SegmentImports.Metadata metadata) {

@@ -8,6 +8,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.table.TableRewrite;
 import io.epochstore.core.maintenance.job.MaintenanceHost;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.write.checkpoint.Checkpointer;
@@ -18,9 +19,11 @@ import io.epochstore.core.write.checkpoint.Transaction;
 import io.epochstore.core.write.checkpoint.Urgency;
 import io.epochstore.core.write.checkpoint.VersionSet;
 import io.epochstore.core.write.command.Command;
+import io.epochstore.core.write.command.DiscardCommand;
 import io.epochstore.core.write.command.SegmentCommand;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Futures;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -32,7 +35,8 @@ record EpochMaintenanceHost(
         VersionSet versions,
         Publisher publisher,
         Checkpointer checkpointer,
-        Consumer<Command<?>> submitCommand)
+        Consumer<Command<?>> submitCommand,
+        Duration gracePeriod)
         implements MaintenanceHost {
     /** Background work waits above this many pending intents. Checkpoints and table merges never wait. */
     private static final int MAX_PENDING_INTENTS = 1024;
@@ -87,12 +91,23 @@ record EpochMaintenanceHost(
 
     @Override
     public CompletableFuture<Void> truncateForRetention(long segmentId, long offset, RetentionPolicy expectedPolicy) {
-        return submitRemoval(SegmentCommand.forRetentionTruncate(segmentId, offset, expectedPolicy, context.epoch()));
+        return submitRemoval(
+                SegmentCommand.forRetentionTruncate(segmentId, offset, expectedPolicy, context.epoch(), gracePeriod));
     }
 
     @Override
     public CompletableFuture<Void> deleteExpiredSegment(long segmentId) {
         return submitRemoval(SegmentCommand.forExpiry(segmentId, context.epoch()));
+    }
+
+    @Override
+    public CompletableFuture<Void> endGracePeriods(long segmentId, long offset) {
+        return submitRemoval(DiscardCommand.forExpiry(segmentId, offset, context.epoch()));
+    }
+
+    @Override
+    public void rewriteTables(TableRewrite rewrite) {
+        context.getScheduler().await(publisher.rewriteTables(rewrite));
     }
 
     /** A refusal is not an error: retention computes the removal again in its next pass. */

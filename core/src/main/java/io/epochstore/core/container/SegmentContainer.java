@@ -22,6 +22,7 @@ import io.epochstore.core.api.PrefixListener;
 import io.epochstore.core.api.PrefixSession;
 import io.epochstore.core.api.PrefixStart;
 import io.epochstore.core.api.RangeRead;
+import io.epochstore.core.api.RemovalStore;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.RuleStore;
 import io.epochstore.core.api.SegmentImports;
@@ -46,6 +47,7 @@ import io.epochstore.core.write.command.UpdateAttributesCommand;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Futures;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -56,20 +58,25 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Translates each call of the API into a command, a query or a lifecycle transition. */
-record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String tenant) implements Container {
+record SegmentContainer(ContainerLifecycle lifecycle, Duration gracePeriod, NameScope scope, String tenant)
+        implements Container {
 
     SegmentContainer(NodeResources node, int containerId, long loadBytesPerSecond) {
-        this(new ContainerLifecycle(node, containerId, loadBytesPerSecond), NameScope.ALL, "local");
+        this(
+                new ContainerLifecycle(node, containerId, loadBytesPerSecond),
+                node.config().gc().gracePeriod(),
+                NameScope.ALL,
+                "local");
     }
 
     @Override
     public Container withScope(NameScope newScope) {
-        return new SegmentContainer(lifecycle, newScope, tenant);
+        return new SegmentContainer(lifecycle, gracePeriod, newScope, tenant);
     }
 
     @Override
     public Container withTenant(String newTenant) {
-        return new SegmentContainer(lifecycle, scope, newTenant);
+        return new SegmentContainer(lifecycle, gracePeriod, scope, newTenant);
     }
 
     @Override
@@ -131,18 +138,19 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
 
     @Override
     public CompletableFuture<SegmentInfo> truncateSegment(long segmentId, long offset) {
-        return submitSegmentCommand(segmentId, SegmentCommand.forTruncate(segmentId, offset));
+        return submitSegmentCommand(segmentId, SegmentCommand.forTruncate(segmentId, offset, gracePeriod));
     }
 
     @Override
     public CompletableFuture<SegmentInfo> setRetention(
             long segmentId, RetentionPolicy retention, OptionalLong expectedVersion) {
-        return submitSegmentCommand(segmentId, SegmentCommand.forSetRetention(segmentId, retention, expectedVersion));
+        return submitSegmentCommand(
+                segmentId, SegmentCommand.forSetRetention(segmentId, retention, expectedVersion, gracePeriod));
     }
 
     @Override
     public CompletableFuture<SegmentInfo> deleteSegment(long segmentId) {
-        return submitSegmentCommand(segmentId, SegmentCommand.forDelete(segmentId));
+        return submitSegmentCommand(segmentId, SegmentCommand.forDelete(segmentId, gracePeriod));
     }
 
     @Override
@@ -327,6 +335,11 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     }
 
     @Override
+    public RemovalStore getRemovals() {
+        return new ContainerRemovalStore(this);
+    }
+
+    @Override
     public PinStore getPins() {
         return new ContainerPinStore(action -> submitAcrossRenewals(owner -> owner.startMaintenance(action)));
     }
@@ -405,7 +418,7 @@ record SegmentContainer(ContainerLifecycle lifecycle, NameScope scope, String te
     }
 
     /** Like {@link #submitRequest}, but calls {@code start} again if a renewal of the epoch interrupts the request. */
-    private <T> CompletableFuture<T> submitAcrossRenewals(Function<EpochOwner, CompletableFuture<T>> start) {
+    <T> CompletableFuture<T> submitAcrossRenewals(Function<EpochOwner, CompletableFuture<T>> start) {
         var result = new CompletableFuture<T>();
         lifecycle.submitRequest(owner -> startAttempt(owner, start, result), result::completeExceptionally);
         return result;

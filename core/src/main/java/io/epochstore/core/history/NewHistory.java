@@ -212,7 +212,7 @@ public final class NewHistory {
         SortedMap<Long, Long> limits = new TreeMap<>();
         snapshot.tables().scanLostAndFound().forEach(row -> limits.put(row.segmentId(), Long.MAX_VALUE));
         snapshot.scanSegments()
-                .filter(segment -> !segment.isDeleted())
+                .filter(segment -> !segment.isPurged())
                 .forEach(segment -> limits.put(
                         segment.segmentId(),
                         segment.suspension() == Suspension.APPENDS ? Long.MAX_VALUE : segment.length()));

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.RemovalStore;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.table.TableFixture;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest.Operation;
@@ -356,11 +356,35 @@ class CollectionTest {
                     cluster.await(container.collectNow());
 
                     assertThat(isTextStored(cluster, "012345678")).isTrue();
-                    KnownBug.expectFailure(
-                            "bug-gc-status-omits-packed-bytes",
-                            () -> assertThat(getUnreferencedPackBytes(container))
-                                    .isPositive());
+                    assertThat(cluster.await(container.getRemovals().measureRemovedBytes())
+                                    .unmarkedBytes())
+                            .isEqualTo(9);
                 });
+    }
+
+    @Test
+    void statusCountsDeletedBytesUntilNoObjectHoldsThem() {
+        runScenario(UndoTest.CONFIG, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "deleted");
+            cluster.append(container, writer.newAppend(1, "erased bytes"));
+            HoldTest.createWithText(cluster, container, "neighbor");
+            cluster.await(container.deleteSegment(writer.segmentId()));
+
+            while (true) {
+                RemovalStore.RemovedBytes removed =
+                        cluster.await(container.getRemovals().measureRemovedBytes());
+                if (!isTextStored(cluster, "erased bytes")) {
+                    break;
+                }
+                assertThat(removed.recoverableBytes()
+                                + removed.unmarkedBytes()
+                                + removed.unreferencedPackBytes()
+                                + removed.garbageBytes())
+                        .isGreaterThanOrEqualTo(12);
+                cluster.sleepMillis(2000);
+            }
+        });
     }
 
     private static long getUnreferencedPackBytes(Container container) {

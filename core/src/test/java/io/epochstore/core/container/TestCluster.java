@@ -203,6 +203,10 @@ final class TestCluster {
         runRepair(buckets, RepairOptions.DEFAULT.withDecision(new Decision.Adopt(_ -> true)));
     }
 
+    void releaseRepairPin(SimulatedBuckets buckets) {
+        runRepair(buckets, RepairOptions.DEFAULT.withDecision(new Decision.Release(/* discardsLostAndFound= */ false)));
+    }
+
     void reopenSuspendedSegments(SimulatedBuckets buckets) {
         runRepair(
                 buckets,

@@ -152,8 +152,16 @@ final class ContainerSimulation {
                             .allMatch(Damage.NONE::equals));
             retryOnEachContainer("checkpoint", context -> context.callContainer(Container::checkpointNow));
             takeOverOnNewNode();
-            readBackAndDeleteSegments(workload);
+            readBackSegments(workload);
+            var protection = new ProtectionClient(run, router);
+            if (protection.isEnabled()) {
+                verifyErasure(protection);
+            }
+            deleteSegments();
             cluster.getBuckets().restoreBucket();
+            if (protection.isEnabled()) {
+                awaitGracePeriods();
+            }
             awaitCollection();
         }
         stopNodes();
@@ -180,7 +188,7 @@ final class ContainerSimulation {
         }
     }
 
-    private void readBackAndDeleteSegments(Workload workload) {
+    private void readBackSegments(Workload workload) {
         var reads = new ReadRequests(history, choices);
         retryOnEachContainer("read back all segments", context -> {
             context.callContainer(container -> container.setRetentionPaused(true));
@@ -203,6 +211,28 @@ final class ContainerSimulation {
             listedIds.forEach(segmentId -> reads.findAppendsByTime(context, segmentId));
             workload.drainPrefix(context, segments);
         });
+    }
+
+    /** An erasure is complete only if no zombie writes afterwards. It is not recorded, like {@link #deleteSegments}. */
+    private void verifyErasure(ProtectionClient protection) {
+        cluster.getBuckets().restoreBucket();
+        waitUntil("zombies terminate", this::probeZombies);
+        scheduler.sleep(Duration.ofSeconds(1));
+        retryOnEachContainer("erase", context -> protection.eraseAndSearch(context, this::isCollectable));
+    }
+
+    private void awaitGracePeriods() {
+        retryOnEachContainer("end all grace periods", context -> {
+            context.callContainer(container -> container.setRetentionPaused(false));
+            while (!context.callContainer(container -> container.getRemovals().listRecoverable("", 0))
+                    .items()
+                    .isEmpty()) {
+                context.getScheduler().sleep(POLL_INTERVAL);
+            }
+        });
+    }
+
+    private void deleteSegments() {
         // Not recorded: the invariants treat the segments as complete up to the read-back.
         retryOnEachContainer(
                 "delete all segments",
@@ -317,11 +347,13 @@ final class ContainerSimulation {
     }
 
     private List<ChunkKey> findDataKeys() {
-        return monitor.findDataKeys().stream()
-                .filter(key -> !cluster.getBuckets().isRetired(key.format()))
-                // The key of a permanent seal is never deleted, even if a fenced owner has filled it after a loss.
-                .filter(key -> !(cluster.getLostObjects().wasSealLost(key) && monitor.isPermanent(key.format())))
-                .toList();
+        return monitor.findDataKeys().stream().filter(this::isCollectable).toList();
+    }
+
+    private boolean isCollectable(ChunkKey key) {
+        // The key of a permanent seal is never deleted, even if a fenced owner has filled it after a loss.
+        return !cluster.getBuckets().isRetired(key.format())
+                && !(cluster.getLostObjects().wasSealLost(key) && monitor.isPermanent(key.format()));
     }
 
     private boolean hasDamagedContainer() {

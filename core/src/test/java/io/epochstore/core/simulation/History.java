@@ -142,6 +142,19 @@ final class History {
     /** The interval from an owner's confirmation of a pause until the operator resumed retention. */
     record RetentionPaused(int containerId, long startTick, long endTick) implements Event {}
 
+    /** The interval from the acknowledgement of a hold on {@code prefix} until the first request to release it. */
+    record Held(int containerId, String prefix, long startTick, long endTick) implements Event {}
+
+    /** The first retained or recoverable offset of each recoverable segment under a prefix. */
+    record RecoverableListed(int containerId, Map<Long, Long> startOffsets, Span span) implements Event {}
+
+    /** A byte that was retained at {@code retainedMillis}, and that a client then removed, was not recoverable. */
+    record RecoveryRefused(long segmentId, long offset, long retainedMillis, long graceMillis, Span span)
+            implements SegmentEvent {}
+
+    /** An object that holds part of a segment after its erasure. */
+    record ErasedSegmentFound(long segmentId, String key) implements Event {}
+
     record DeleteRequested(long segmentId, long tick) implements SegmentEvent {}
 
     record TakeoverCompleted(ContainerStatus.TakeoverCost cost, boolean faultFree) implements Event {}

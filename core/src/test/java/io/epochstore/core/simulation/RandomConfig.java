@@ -72,9 +72,15 @@ final class RandomConfig {
                         choices.drawMagnitude(2, 50),
                         Duration.ofSeconds(30),
                         List.of(choices.drawDuration(200, 2000), Duration.ofSeconds(10), Duration.ofMinutes(1)),
-                        choices.drawDuration(500, 4000)),
+                        choices.drawDuration(500, 4000),
+                        deriveGracePeriod(targetChunkBytes)),
                 choices.drawMagnitude(24, 400),
                 new SchedulerSettings(bucketCount * choices.drawMagnitude(16, 448), null));
+    }
+
+    /** A third of the runs have a grace period, of 2 to 21 s. */
+    private static Duration deriveGracePeriod(int targetChunkBytes) {
+        return targetChunkBytes % 3 == 0 ? Duration.ofSeconds(2 + targetChunkBytes / 3 % 20) : Duration.ZERO;
     }
 
     /** A chunk has several blocks. In half of the runs, the compressor is defective. */

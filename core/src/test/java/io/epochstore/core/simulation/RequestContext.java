@@ -77,6 +77,7 @@ final class RequestContext {
         } catch (ContainerException failure) {
             history.countIf(failure.getCode() == ErrorCode.OUTCOME_UNKNOWN, RarePath.OUTCOME_UNKNOWN);
             history.countIf(failure.getCode() == ErrorCode.OVERLOADED, RarePath.OVERLOADED);
+            history.countIf(failure.getCode() == ErrorCode.SEGMENT_HELD, RarePath.REMOVAL_REFUSED_BY_HOLD);
             if (!STATELESS_CODES.contains(failure.getCode())) {
                 history.addEvent(new Answered(name, finishSpan()));
             }

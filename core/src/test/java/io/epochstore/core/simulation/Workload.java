@@ -39,6 +39,7 @@ final class Workload {
     private final History history;
     private final RandomChoices choices;
     private final ReadRequests reads;
+    private final ProtectionClient protection;
     private final Map<String, Long> segmentIdsByName = new TreeMap<>();
     private final List<CompletableFuture<Void>> clients = new ArrayList<>();
     private final List<PrefixClient> prefixClients = new ArrayList<>();
@@ -52,6 +53,7 @@ final class Workload {
         history = run.history();
         choices = run.choices();
         reads = new ReadRequests(history, choices);
+        protection = new ProtectionClient(run, router);
     }
 
     void startClients() {
@@ -60,6 +62,9 @@ final class Workload {
                 .forEach(_ -> clients.add(scheduler.forkAction("client", this::runOtherRequests)));
         if (choices.drawOneIn(RUNS_PER_PAUSE_CLIENT)) {
             clients.add(scheduler.forkAction("pause", this::runPauses));
+        }
+        if (protection.isEnabled()) {
+            clients.add(scheduler.forkAction("holds", this::runHolds));
         }
         if (choices.drawOneIn(RUNS_PER_ATTRIBUTE_CLIENT)) {
             clients.add(scheduler.forkAction("attributes", this::runAttributeClients));
@@ -130,6 +135,21 @@ final class Workload {
             for (int count = 0; count < 20 && !stopped; count++) {
                 sendSegmentRequest(choices.drawElement(segmentIds));
             }
+        }
+    }
+
+    private void runHolds() {
+        while (!stopped) {
+            scheduler.sleep(choices.drawDuration(500, 10_000));
+            protection.runHold();
+        }
+    }
+
+    /** Later reads the bytes from {@code offset} on, which were retained at {@code retainedMillis} and are now removed. */
+    private void startRecovery(long segmentId, long offset, long retainedMillis) {
+        if (protection.isEnabled() && !stopped) {
+            clients.add(
+                    scheduler.forkAction("recover", () -> protection.recoverBytes(segmentId, offset, retainedMillis)));
         }
     }
 
@@ -230,16 +250,30 @@ final class Workload {
         } else {
             sendRequest(containerId, "delete", context -> {
                 history.addEvent(new DeleteRequested(segmentId, history.advanceTick()));
-                context.recordInfo(context.callSegment(segmentId, container -> container.deleteSegment(segmentId)));
-                history.addEvent(new Absent(segmentId, context.finishSpan()));
+                SegmentInfo last = context.recordInfo(
+                        context.callSegment(segmentId, container -> container.deleteSegment(segmentId)));
+                History.Span span = context.finishSpan();
+                history.addEvent(new Absent(segmentId, span));
+                if (last.startOffset() < last.length()) {
+                    startRecovery(segmentId, last.startOffset(), span.startMillis());
+                }
             });
         }
     }
 
     private void truncateSegment(RequestContext context, long segmentId) {
-        long offset = reads.drawRetainedOffset(context.readSegmentInfo(segmentId));
+        long startMillis = simulation.getTimeMillis();
+        SegmentInfo previous = context.readSegmentInfo(segmentId);
+        long offset = reads.drawRetainedOffset(previous);
         history.addEvent(new TruncateRequested(segmentId, offset, history.advanceTick()));
-        context.recordInfo(context.callSegment(segmentId, container -> container.truncateSegment(segmentId, offset)));
+        SegmentInfo next = context.recordInfo(
+                context.callSegment(segmentId, container -> container.truncateSegment(segmentId, offset)));
+        // A policy may have removed the bytes first, without a grace period.
+        if (offset > previous.startOffset()
+                && history.getEvents(RetentionRequested.class).stream()
+                        .noneMatch(request -> request.segmentId() == next.segmentId())) {
+            startRecovery(segmentId, previous.startOffset(), startMillis);
+        }
     }
 
     private void setRetention(RequestContext context, long segmentId) {

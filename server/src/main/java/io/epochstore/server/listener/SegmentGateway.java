@@ -48,6 +48,8 @@ public final class SegmentGateway {
                     .put(ServerReflectionGrpc.getServerReflectionInfoMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(SegmentServiceGrpc.getGetSegmentInfoMethod().getFullMethodName(), Permission.DESCRIBE)
                     .put(SegmentServiceGrpc.getListSegmentsMethod().getFullMethodName(), Permission.READ)
+                    .put(ProtectionServiceGrpc.getListRecoverableMethod().getFullMethodName(), Permission.READ)
+                    .put(ProtectionServiceGrpc.getMeasureUsageMethod().getFullMethodName(), Permission.READ)
                     .put(SegmentServiceGrpc.getFindOffsetMethod().getFullMethodName(), Permission.READ)
                     .put(SegmentServiceGrpc.getFindEventTimeRangeMethod().getFullMethodName(), Permission.READ)
                     .put(SegmentServiceGrpc.getScanAttributesMethod().getFullMethodName(), Permission.READ)
@@ -70,6 +72,7 @@ public final class SegmentGateway {
             ImmutableMap.<String, Permission>builder()
                     .put(AdminServiceGrpc.getGetClusterStatusMethod().getFullMethodName(), Permission.READ)
                     .put(AdminServiceGrpc.getGetNodeStatusMethod().getFullMethodName(), Permission.READ)
+                    .put(ProtectionServiceGrpc.getMeasureRemovedBytesMethod().getFullMethodName(), Permission.READ)
                     .putAll(PeerServiceGrpc.getServiceDescriptor().getMethods().stream()
                             .map(method -> Map.entry(method.getFullMethodName(), Permission.COORDINATE))
                             .toList())
@@ -80,6 +83,9 @@ public final class SegmentGateway {
             PinServiceGrpc.getListPinsMethod().getFullMethodName(),
             ProtectionServiceGrpc.getListRulesMethod().getFullMethodName(),
             AdminServiceGrpc.getReportReplicaLagMethod().getFullMethodName(),
+            ProtectionServiceGrpc.getListCommitTimesMethod().getFullMethodName(),
+            ProtectionServiceGrpc.getReadRecoverableMethod().getFullMethodName(),
+            ProtectionServiceGrpc.getExportAttributesMethod().getFullMethodName(),
             PinServiceGrpc.getRenewPinMethod().getFullMethodName(),
             AdminServiceGrpc.getImportMetadataMethod().getFullMethodName());
 

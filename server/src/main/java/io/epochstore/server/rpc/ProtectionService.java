@@ -3,25 +3,49 @@ package io.epochstore.server.rpc;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.UnsafeByteOperations;
+import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.RemovalStore;
 import io.epochstore.core.api.SegmentRule;
+import io.epochstore.core.format.layout.Checksums;
+import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ChangeRulesRequest;
+import io.epochstore.protocol.v1.DiscardSegmentRequest;
+import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.ExportAttributesRequest;
+import io.epochstore.protocol.v1.ExportAttributesResponse;
+import io.epochstore.protocol.v1.ListCommitTimesRequest;
+import io.epochstore.protocol.v1.ListCommitTimesResponse;
+import io.epochstore.protocol.v1.ListRecoverableRequest;
+import io.epochstore.protocol.v1.ListRecoverableResponse;
 import io.epochstore.protocol.v1.ListRulesRequest;
 import io.epochstore.protocol.v1.ListRulesResponse;
+import io.epochstore.protocol.v1.MeasureRemovedBytesRequest;
+import io.epochstore.protocol.v1.MeasureRemovedBytesResponse;
+import io.epochstore.protocol.v1.MeasureUsageRequest;
+import io.epochstore.protocol.v1.MeasureUsageResponse;
 import io.epochstore.protocol.v1.ProtectionResponse;
 import io.epochstore.protocol.v1.ProtectionServiceGrpc;
+import io.epochstore.protocol.v1.ReadRecoverableRequest;
+import io.epochstore.protocol.v1.ReadRecoverableResponse;
 import io.epochstore.protocol.v1.RuleDescription;
 import io.epochstore.protocol.v1.RuleKey;
+import io.epochstore.protocol.v1.ScrubContainerRequest;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.stub.StreamObserver;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Passes requests about the protection of stored bytes to the local containers. Thread-safe. */
 public final class ProtectionService extends ProtectionServiceGrpc.ProtectionServiceImplBase {
+    /** The heap size of a typical full page. */
+    private static final int PAGE_BYTES = 512 * RemovalStore.MAX_PAGE_SIZE;
+
     private final RequestRouter router;
 
     public ProtectionService(RequestRouter router) {
@@ -56,6 +80,125 @@ public final class ProtectionService extends ProtectionServiceGrpc.ProtectionSer
                         response.addAllRules(Lists.transform(rules, ProtectionService::toDescription))
                                 .build()),
                 error -> completeCall(responses, response.setError(error).build()));
+    }
+
+    @Override
+    public void listRecoverable(ListRecoverableRequest request, StreamObserver<ListRecoverableResponse> responses) {
+        ListRecoverableResponse.Builder response = ListRecoverableResponse.newBuilder();
+        runQuery(
+                request.getContainerId(),
+                PAGE_BYTES,
+                removals -> removals.listRecoverable(request.getNamePrefix(), request.getCursor()),
+                page -> response.addAllSegments(Lists.transform(page.items(), RemovalMessages::toDescription))
+                        .setNextCursor(page.nextCursor())
+                        .build(),
+                error -> response.setError(error).build(),
+                responses);
+    }
+
+    @Override
+    public void listCommitTimes(ListCommitTimesRequest request, StreamObserver<ListCommitTimesResponse> responses) {
+        ListCommitTimesResponse.Builder response = ListCommitTimesResponse.newBuilder();
+        runQuery(
+                Routing.getContainerOfSegment(request.getSegmentId()),
+                PAGE_BYTES,
+                removals -> removals.listCommitTimes(request.getSegmentId(), request.getOffset()),
+                times -> response.addAllCommitTimes(Lists.transform(times, RemovalMessages::toMessage))
+                        .build(),
+                error -> response.setError(error).build(),
+                responses);
+    }
+
+    @Override
+    public void readRecoverable(ReadRecoverableRequest request, StreamObserver<ReadRecoverableResponse> responses) {
+        ReadRecoverableResponse.Builder response = ReadRecoverableResponse.newBuilder();
+        runQuery(
+                Routing.getContainerOfSegment(request.getSegmentId()),
+                2 * Math.clamp(request.getLength(), 0, RemovalStore.MAX_READ_BYTES),
+                removals -> removals.readRecoverable(request.getSegmentId(), request.getOffset(), request.getLength()),
+                bytes -> response.setData(UnsafeByteOperations.unsafeWrap(bytes))
+                        .setCrc32C(Checksums.computeCrc32c(bytes, 0, bytes.length))
+                        .build(),
+                error -> response.setError(error).build(),
+                responses);
+    }
+
+    @Override
+    public void exportAttributes(ExportAttributesRequest request, StreamObserver<ExportAttributesResponse> responses) {
+        ExportAttributesResponse.Builder response = ExportAttributesResponse.newBuilder();
+        runQuery(
+                Routing.getContainerOfSegment(request.getSegmentId()),
+                PAGE_BYTES,
+                removals -> removals.exportAttributes(
+                        request.getSegmentId(),
+                        request.getEndOffset(),
+                        Optional.of(request.getPrevious())
+                                .filter(_ -> request.hasPrevious())
+                                .map(previous -> new AttributeKey(previous.getNamespaceId(), previous.getIndex()))),
+                attributes -> response.addAllAttributes(Lists.transform(attributes, RemovalMessages::toMessage))
+                        .build(),
+                error -> response.setError(error).build(),
+                responses);
+    }
+
+    @Override
+    public void measureUsage(MeasureUsageRequest request, StreamObserver<MeasureUsageResponse> responses) {
+        MeasureUsageResponse.Builder response = MeasureUsageResponse.newBuilder();
+        runQuery(
+                request.getContainerId(),
+                PAGE_BYTES,
+                removals -> removals.measureUsage(request.getNamePrefix(), request.getDepth(), request.getCursor()),
+                page -> response.addAllGroups(Lists.transform(page.items(), RemovalMessages::toDescription))
+                        .setNextCursor(page.nextCursor())
+                        .build(),
+                error -> response.setError(error).build(),
+                responses);
+    }
+
+    @Override
+    public void measureRemovedBytes(
+            MeasureRemovedBytesRequest request, StreamObserver<MeasureRemovedBytesResponse> responses) {
+        MeasureRemovedBytesResponse.Builder response = MeasureRemovedBytesResponse.newBuilder();
+        runQuery(
+                request.getContainerId(),
+                PAGE_BYTES,
+                RemovalStore::measureRemovedBytes,
+                RemovalMessages::toResponse,
+                error -> response.setError(error).build(),
+                responses);
+    }
+
+    @Override
+    public void discardSegment(DiscardSegmentRequest request, StreamObserver<ProtectionResponse> responses) {
+        runAction(
+                Routing.getContainerOfSegment(request.getSegmentId()),
+                container -> container.getRemovals().discardSegment(request.getSegmentId()),
+                responses);
+    }
+
+    @Override
+    public void scrubContainer(ScrubContainerRequest request, StreamObserver<ProtectionResponse> responses) {
+        runAction(
+                request.getContainerId(),
+                container -> container.getRemovals().scrubObjects(request.getAuditToken()),
+                responses);
+    }
+
+    /** Runs {@code query} with the caller's scope, and charges {@code resultBytes} to the budget for calls meanwhile. */
+    private <T, R> void runQuery(
+            int containerId,
+            int resultBytes,
+            Function<RemovalStore, CompletableFuture<T>> query,
+            Function<T, R> toResponse,
+            Function<ErrorDetail, R> toErrorResponse,
+            StreamObserver<R> responses) {
+        router.restrictToCaller()
+                .dispatchRequest(
+                        containerId,
+                        container ->
+                                QueryLimiter.startSizedQuery(resultBytes, () -> query.apply(container.getRemovals())),
+                        result -> completeCall(responses, toResponse.apply(result)),
+                        error -> completeCall(responses, toErrorResponse.apply(error)));
     }
 
     private void runAction(

@@ -28,6 +28,11 @@ final class QueryLimiter {
         return startQuery(CallControl.getCurrent().getMemory(), segmentCount, query);
     }
 
+    /** Like {@link #startQuery}, for a result of up to {@code resultBytes}. */
+    static <T> CompletableFuture<T> startSizedQuery(int resultBytes, Supplier<CompletableFuture<T>> query) {
+        return startQuery(1 + resultBytes / RESULT_BYTES, query);
+    }
+
     /** Starts a scan of up to {@code limit} attributes like {@link #startQuery}. The container refuses an invalid limit. */
     static <T> CompletableFuture<T> startAttributeScan(int limit, Supplier<CompletableFuture<T>> query) {
         int resultsPerAttribute = 1 + Limits.MAX_ATTRIBUTE_VALUE_BYTES / RESULT_BYTES;

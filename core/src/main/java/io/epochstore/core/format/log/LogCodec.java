@@ -10,6 +10,7 @@ import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.RemovalCauses;
 import io.epochstore.core.format.layout.RuleCodec;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.log.LogOperation.AppendData;
@@ -38,6 +39,9 @@ final class LogCodec {
     private static final int DELETE_ATTRIBUTES = 10;
     private static final int CREATE_SEGMENT_AT_OFFSET = 19;
     private static final int CHANGE_RULE = 27;
+    private static final int START_GRACE = 28;
+    private static final int DEFER_GRACE = 29;
+    private static final int END_GRACE = 30;
 
     private static final int TYPICAL_OPERATION_BYTES = 48;
 
@@ -124,6 +128,13 @@ final class LogCodec {
                         .writeBoolean(change.rule().isPresent());
                 change.rule().ifPresent(rule -> RuleCodec.writeRule(rule, writer));
             }
+            case LogOperation.StartGrace start ->
+                RemovalCauses.writeCause(start.cause(), writer.writeByte(START_GRACE))
+                        .writeVarLong(start.startOffset())
+                        .writeVarLong(start.endOffset())
+                        .writeVarLong(start.graceMillis());
+            case LogOperation.DeferGrace _ -> writer.writeByte(DEFER_GRACE);
+            case LogOperation.EndGrace end -> writer.writeByte(END_GRACE).writeVarLong(end.offset());
             case SealSegment _ -> writer.writeByte(SEAL_SEGMENT);
             case TruncateSegment truncate -> writer.writeByte(TRUNCATE_SEGMENT).writeVarLong(truncate.startOffset());
             case DeleteSegment delete -> writer.writeByte(DELETE_SEGMENT).writeString(delete.name());
@@ -165,6 +176,15 @@ final class LogCodec {
                         reader.readVarLong(),
                         reader.readBoolean() ? Optional.of(RuleCodec.readRule(reader)) : Optional.empty());
             }
+            case START_GRACE ->
+                new LogOperation.StartGrace(
+                        segmentId,
+                        RemovalCauses.readCause(reader),
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readVarLong());
+            case DEFER_GRACE -> new LogOperation.DeferGrace(segmentId);
+            case END_GRACE -> new LogOperation.EndGrace(segmentId, reader.readVarLong());
             case SEAL_SEGMENT -> new SealSegment(segmentId);
             case TRUNCATE_SEGMENT -> new TruncateSegment(segmentId, reader.readVarLong());
             case DELETE_SEGMENT -> new DeleteSegment(segmentId, reader.readString());

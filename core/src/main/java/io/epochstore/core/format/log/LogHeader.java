@@ -3,7 +3,6 @@ package io.epochstore.core.format.log;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkElementIndex;
 
-import com.google.common.collect.Lists;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
@@ -195,7 +194,9 @@ public final class LogHeader {
     public List<LogOperation.ChangeRule> getRuleChanges() {
         return firstSegmentIndex == 0
                 ? List.of()
-                : Lists.transform(sliceControlOperations(0), LogOperation.ChangeRule.class::cast);
+                : sliceControlOperations(0).stream()
+                        .map(LogOperation.ChangeRule.class::cast)
+                        .toList();
     }
 
     private SegmentOperations getSegment(int index) {

@@ -2,6 +2,7 @@ package io.epochstore.core.format.log;
 
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.api.Removal;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.api.WriterKey;
@@ -66,6 +67,19 @@ public sealed interface LogOperation {
 
     /** Deletes a segment and frees its name. */
     record DeleteSegment(long segmentId, String name) implements LogOperation {}
+
+    /** An operation that changes a segment's grace periods. */
+    sealed interface GraceOperation extends LogOperation {}
+
+    /** Keeps the bytes recoverable that the next operation, a truncation or deletion, removes. */
+    record StartGrace(long segmentId, Removal.Cause cause, long startOffset, long endOffset, long graceMillis)
+            implements GraceOperation {}
+
+    /** Gives the next truncation by retention a grace period, because a limit was shortened. */
+    record DeferGrace(long segmentId) implements GraceOperation {}
+
+    /** Gives up the removed bytes below {@code offset}. No other operation can follow a deletion. */
+    record EndGrace(long segmentId, long offset) implements GraceOperation {}
 
     /** Replaces a segment's retention policy. */
     record SetRetention(long segmentId, RetentionPolicy retention) implements LogOperation {}

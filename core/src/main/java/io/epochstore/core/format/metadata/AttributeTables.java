@@ -50,6 +50,13 @@ public sealed class AttributeTables {
                 .map(row -> decodeAttribute(codec, row));
     }
 
+    /** Like {@link #scanSegment(long)}, from the attribute that follows {@code afterKey}. */
+    public Stream<Attribute> scanSegment(long segmentId, AttributeKey afterKey) {
+        return rows.scan(encodeKey(new Key(segmentId, afterKey)), Table.ATTRIBUTES.getEnd(segmentId))
+                .map(row -> decodeAttribute(codec, row))
+                .filter(attribute -> !attribute.key().equals(afterKey));
+    }
+
     final Stream<Row> scanRows(long segmentId, AttributeRange range) {
         return rows.scan(
                 Table.ATTRIBUTES.encodeKey(segmentId, range.namespace(), invertOrder(range.lastIndex())),

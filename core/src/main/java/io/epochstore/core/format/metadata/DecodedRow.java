@@ -42,7 +42,7 @@ public record DecodedRow(
 
     private static Object decodeValue(RowCodec codec, Table table, Row row) {
         return switch (table) {
-            case COUNTERS, SEGMENT_NAMES, RETENTION_TIMES -> codec.decodeNumber(row);
+            case COUNTERS, SEGMENT_NAMES, RETENTION_TIMES, GRACE_PERIODS -> codec.decodeNumber(row);
             case AUDIT_STATE, ATTRIBUTE_EXPIRIES, PENDING_MARKS, RETENTION_QUEUE -> row.getValue();
             case SEGMENTS -> codec.decodeSegment(row);
             case HISTORIES -> HistoryRow.decode(codec, row);

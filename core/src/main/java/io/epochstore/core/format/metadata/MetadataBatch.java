@@ -105,11 +105,21 @@ public final class MetadataBatch extends MetadataView {
     /** Puts the row by id. The name changes rarely, so {@link #putSegmentName} writes it separately. */
     public void putSegment(SegmentRow segment) {
         changes.put(RowCodec.encodeSegment(segment));
+        if (!segment.grace().isEmpty()) {
+            changes.put(RowCodec.encodeNumber(
+                    Table.GRACE_PERIODS.encodeKey(segment.segmentId()),
+                    segment.grace().removals().getFirst().getEndTimeMillis()));
+        }
     }
 
     /** Replaces {@code storedRow} with {@code segment}, and enqueues the segment if the change affects its retention. */
     public void updateSegment(Optional<SegmentRow> storedRow, SegmentRow segment) {
         putSegment(segment);
+        if (segment.grace().isEmpty()
+                && storedRow.isPresent()
+                && !storedRow.get().grace().isEmpty()) {
+            changes.delete(Table.GRACE_PERIODS.encodeKey(segment.segmentId()));
+        }
         if (segment.affectsRetention(storedRow)) {
             enqueueRetention(segment.segmentId());
         }

@@ -261,6 +261,12 @@ public sealed class MetadataView permits MetadataBatch {
                 .isPresent();
     }
 
+    /** Scans the ids, from {@code firstSegmentId} on, of the segments that have a grace period, with the end time of their first one. */
+    public Stream<Map.Entry<Long, Long>> scanGracePeriods(long firstSegmentId) {
+        return scanTable(Table.GRACE_PERIODS, firstSegmentId)
+                .map(row -> Map.entry(codec.decodeKeyField(row.getKey(), 0), codec.decodeNumber(row)));
+    }
+
     /** Returns the rules. A container that has never had one reads only a counter. */
     public RuleSet loadRules() {
         long version = getCounter(Counter.RULES_VERSION);

@@ -29,6 +29,7 @@ public final class RowCodec {
     private static final int WRITER_FINGERPRINTS_TAG = 1;
     private static final int WRITER_DIGEST_TAG = 2;
     private static final int SEGMENT_SUSPENSION_TAG = 5;
+    private static final int SEGMENT_GRACE_TAG = 19;
     private static final int PACK_PAGE_KEY_BYTES = 1 + 4 * Long.BYTES;
     private static final int EXTENT_ZSTD_ENCODING_TAG = 10;
 
@@ -120,25 +121,35 @@ public final class RowCodec {
             TaggedFields.writeField(
                     value, SEGMENT_SUSPENSION_TAG, field -> field.writeByte(SUSPENSIONS.indexOf(segment.suspension())));
         }
+        if (!segment.grace().equals(GracePeriods.NONE)) {
+            TaggedFields.writeField(value, SEGMENT_GRACE_TAG, segment.grace()::writeTo);
+        }
         return new Row(Table.SEGMENTS.encodeKey(segment.segmentId()), value.toByteArray());
     }
 
     public SegmentRow decodeSegment(Row row) {
-        return decodeValue(
-                row,
-                value -> new SegmentRow(
-                        Table.decodeField(row.getKey(), 0),
-                        value.readString(),
-                        value.readLong(),
-                        STATES.get(value.readByte()),
-                        value.readVarLong(),
-                        value.readVarLong(),
-                        new RetentionPolicy(value.readVarLong(), value.readVarLong()),
-                        value.readVarLong(),
-                        value.readVarLong(),
-                        TaggedFields.readFrom(value, SEGMENT_SUSPENSION_TAG)
-                                .readField(SEGMENT_SUSPENSION_TAG, field -> SUSPENSIONS.get(field.readByte()))
-                                .orElse(Suspension.NONE)));
+        return decodeValue(row, value -> {
+            var segment = new SegmentRow(
+                    Table.decodeField(row.getKey(), 0),
+                    value.readString(),
+                    value.readLong(),
+                    STATES.get(value.readByte()),
+                    value.readVarLong(),
+                    value.readVarLong(),
+                    new RetentionPolicy(value.readVarLong(), value.readVarLong()),
+                    value.readVarLong(),
+                    value.readVarLong());
+            if (!value.hasRemaining()) {
+                return segment;
+            }
+            TaggedFields fields = TaggedFields.readFrom(value, SEGMENT_SUSPENSION_TAG, SEGMENT_GRACE_TAG);
+            return segment.toBuilder()
+                    .setSuspension(fields.readField(SEGMENT_SUSPENSION_TAG, field -> SUSPENSIONS.get(field.readByte()))
+                            .orElse(Suspension.NONE))
+                    .setGrace(fields.readField(SEGMENT_GRACE_TAG, GracePeriods::readFrom)
+                            .orElse(GracePeriods.NONE))
+                    .build();
+        });
     }
 
     static Row encodeWriter(WriterRow writer) {

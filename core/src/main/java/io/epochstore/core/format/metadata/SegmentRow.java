@@ -6,7 +6,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import java.util.Optional;
 
 /**
- * A segment as of a checkpoint. Extents cover every offset from {@code startOffset} to {@code length}, unless it is deleted.
+ * A segment as of a checkpoint. Extents cover every offset from {@link #getStoredStartOffset} to {@code length}, unless it {@link #isPurged}.
  *
  * @param creationToken identifies the request that created the segment, so that a retry is recognized
  * @param startOffset the first retained offset
@@ -25,7 +25,8 @@ public record SegmentRow(
         RetentionPolicy retention,
         long lastCommitTimeMillis,
         long retentionVersion,
-        Suspension suspension) {
+        Suspension suspension,
+        GracePeriods grace) {
     public static final long FIRST_RETENTION_VERSION = 1;
 
     /** The life cycle of a segment. */
@@ -62,7 +63,8 @@ public record SegmentRow(
                 retention,
                 lastCommitTimeMillis,
                 retentionVersion,
-                Suspension.NONE);
+                Suspension.NONE,
+                GracePeriods.NONE);
     }
 
     /** Creates the row of a segment that still has the retention policy of its creation. */
@@ -89,6 +91,24 @@ public record SegmentRow(
 
     public boolean isDeleted() {
         return state == State.DELETED;
+    }
+
+    /** Returns whether the segment is deleted and has no recoverable byte, so that its extents and rows can go. */
+    public boolean isPurged() {
+        return isDeleted() && grace.isEmpty();
+    }
+
+    /** Returns the first offset that is retained or recoverable. */
+    public long getStoredStartOffset() {
+        return grace.isEmpty() ? startOffset : grace.removals().getFirst().startOffset();
+    }
+
+    public long getRetainedBytes() {
+        return isDeleted() ? 0 : length - startOffset;
+    }
+
+    public long getRecoverableBytes() {
+        return isPurged() ? 0 : length - getStoredStartOffset() - getRetainedBytes();
     }
 
     public boolean isSuspended() {
@@ -133,6 +153,7 @@ public record SegmentRow(
         private long lastCommitTimeMillis;
         private long retentionVersion;
         private Suspension suspension;
+        private GracePeriods grace;
 
         private Builder(SegmentRow base) {
             this.base = base;
@@ -144,6 +165,7 @@ public record SegmentRow(
             lastCommitTimeMillis = base.lastCommitTimeMillis;
             retentionVersion = base.retentionVersion;
             suspension = base.suspension;
+            grace = base.grace;
         }
 
         public Builder setName(String newName) {
@@ -183,6 +205,11 @@ public record SegmentRow(
             return this;
         }
 
+        public Builder setGrace(GracePeriods newGrace) {
+            grace = newGrace;
+            return this;
+        }
+
         public SegmentRow build() {
             return new SegmentRow(
                     base.segmentId,
@@ -194,7 +221,8 @@ public record SegmentRow(
                     retention,
                     lastCommitTimeMillis,
                     retentionVersion,
-                    suspension);
+                    suspension,
+                    grace);
         }
     }
 }

@@ -37,6 +37,8 @@ public enum Table {
     ATTRIBUTE_EXPIRIES(17),
     /** Keyed by a number, because a key can become a bound in a permanent epoch record, where a name could not be erased. */
     RULES(35),
+    /** An index of the segments that have a grace period, with the earliest time at which their first one ends. */
+    GRACE_PERIODS(36),
     PINS(20),
     PINNED_KEYS(21),
     LOST_AND_FOUND(22),

@@ -79,6 +79,18 @@ final class MergePolicy {
                                 : planMove(candidate.source(), candidate.overlap()));
     }
 
+    /** Returns the merge that moves {@code source}, a merge unit or all of level 0, into the next level, or that must split it first. */
+    MergePlan planDescent(List<TableChunkDescriptor> source) {
+        int level = source.getFirst().level();
+        var candidate = new Candidate(source, findOverlap(new SortedRun(getLevel(level + 1)), source));
+        return level > 0 && isTooWide(candidate) ? planSplit(candidate) : planMove(source, candidate.overlap());
+    }
+
+    /** Returns the merge that drops the tombstones of {@code unit}, which is in the deepest level. */
+    MergePlan planRewrite(List<TableChunkDescriptor> unit) {
+        return new MergePlan(unit, unit.getFirst().level(), countOutputs(unit), List.of(), List.of());
+    }
+
     private boolean isTooWide(Candidate candidate) {
         return candidate.listOverlapUnits().size() > 1
                 && sumSizeBytes(candidate.overlap()) > (long) settings.levelSizeRatio() * settings.chunkSizeBytes();

@@ -150,6 +150,11 @@ public final class TableStore {
                 .toList();
     }
 
+    /** Returns the next merge of {@code rewrite}, or empty when it is complete. */
+    public Optional<MergePlan> planRewrite(TableRewrite rewrite, List<TableChunkDescriptor> chunks) {
+        return rewrite.planMerge(settings, chunks);
+    }
+
     /** Frees the cache entries of {@code chunks}, after a published merge has replaced them. */
     public void evictChunks(List<TableKey> chunks) {
         chunks.forEach(cache::evictChunk);

@@ -76,7 +76,7 @@ record CompactionJob(List<ExtentRow> inputs) {
     /** Returns whether the segment still exists in {@code rows} and every input row is unchanged. Blocks. */
     boolean isCurrent(MetadataView rows) {
         return rows.getSegment(getSegmentId())
-                        .filter(segment -> !segment.isDeleted())
+                        .filter(segment -> !segment.isPurged())
                         .isPresent()
                 && rows.scanExtents(getSegmentId(), getStartOffset())
                         .limit(inputs.size())

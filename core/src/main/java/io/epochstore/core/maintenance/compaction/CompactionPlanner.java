@@ -24,7 +24,7 @@ record CompactionPlanner(MetadataView rows, DamageRegistry damage, CompactionSet
 
     List<CompactionJob> planJobs(PackedSegment packed, Mode mode) {
         return rows.getSegment(packed.getSegmentId())
-                .filter(segment -> !segment.isDeleted() && segment.startOffset() < packed.getEndOffset())
+                .filter(segment -> !segment.isPurged() && segment.getStoredStartOffset() < packed.getEndOffset())
                 .map(segment -> planJobs(segment, packed, mode))
                 .orElse(List.of());
     }
@@ -32,11 +32,12 @@ record CompactionPlanner(MetadataView rows, DamageRegistry damage, CompactionSet
     private List<CompactionJob> planJobs(SegmentRow segment, PackedSegment packed, Mode mode) {
         // Retention may be paused, so the prospect of truncation keeps a pack for a limited time only.
         boolean skipsExpiring = mode == Mode.DUE
+                && segment.grace().isEmpty()
                 && packed.getAgeMillis()
                         < settings.maxPackAge()
                                 .plus(settings.retentionHorizon())
                                 .toMillis();
-        long minOffset = skipsExpiring ? predictStartOffset(segment, packed) : segment.startOffset();
+        long minOffset = skipsExpiring ? predictStartOffset(segment, packed) : segment.getStoredStartOffset();
         if (minOffset >= packed.getEndOffset()) {
             return List.of();
         }
@@ -73,7 +74,7 @@ record CompactionPlanner(MetadataView rows, DamageRegistry damage, CompactionSet
 
     private boolean isRetained(ExtentRow extent) {
         return rows.getSegment(extent.segmentId())
-                .filter(segment -> !segment.isDeleted() && segment.startOffset() < extent.getEndOffset())
+                .filter(segment -> !segment.isPurged() && segment.getStoredStartOffset() < extent.getEndOffset())
                 .isPresent();
     }
 

@@ -14,13 +14,15 @@ import java.util.stream.Stream;
  * @param maxClockSkew the difference between the node's and the store's clocks above which nothing expires by age
  * @param fencedEpochAuditDelays the increasing delays after a takeover at which the fenced epoch is audited
  * @param auditRotationInterval the delay between two steps of the audit of all epochs
+ * @param gracePeriod how long the bytes of a deletion, a truncation or a shortened retention limit stay recoverable; may be zero
  */
 public record GcSettings(
         Duration interval,
         int batchSize,
         Duration maxClockSkew,
         List<Duration> fencedEpochAuditDelays,
-        Duration auditRotationInterval) {
+        Duration auditRotationInterval,
+        Duration gracePeriod) {
     public static final GcSettings DEFAULT = new GcSettings(
             Duration.ofSeconds(5),
             4000,
@@ -30,6 +32,7 @@ public record GcSettings(
 
     public GcSettings {
         fencedEpochAuditDelays = List.copyOf(fencedEpochAuditDelays);
+        checkArgument(!gracePeriod.isNegative(), "gracePeriod %s is negative", gracePeriod);
         checkArgument(batchSize > 0, "batchSize %s is not positive", batchSize);
         checkArgument(
                 Stream.of(interval, maxClockSkew, auditRotationInterval).allMatch(Duration::isPositive),
@@ -41,5 +44,20 @@ public record GcSettings(
                 fencedEpochAuditDelays.stream().allMatch(Duration::isPositive),
                 "fencedEpochAuditDelays %s must be positive",
                 fencedEpochAuditDelays);
+    }
+
+    /** Creates settings without a grace period. */
+    public GcSettings(
+            Duration interval,
+            int batchSize,
+            Duration maxClockSkew,
+            List<Duration> fencedEpochAuditDelays,
+            Duration auditRotationInterval) {
+        this(interval, batchSize, maxClockSkew, fencedEpochAuditDelays, auditRotationInterval, Duration.ZERO);
+    }
+
+    public GcSettings withGracePeriod(Duration newPeriod) {
+        return new GcSettings(
+                interval, batchSize, maxClockSkew, fencedEpochAuditDelays, auditRotationInterval, newPeriod);
     }
 }

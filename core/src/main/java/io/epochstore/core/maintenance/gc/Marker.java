@@ -69,7 +69,9 @@ public final class Marker {
 
     public void onCommitted(LogHeader header) {
         for (LogOperation operation : header.getControlOperations()) {
-            if (operation instanceof LogOperation.TruncateSegment || operation instanceof LogOperation.DeleteSegment) {
+            if (operation instanceof LogOperation.TruncateSegment
+                    || operation instanceof LogOperation.DeleteSegment
+                    || operation instanceof LogOperation.EndGrace) {
                 lastRemovalChunk = header.key();
             }
         }

@@ -43,16 +43,16 @@ final class MarkingBatch {
                 .orElseThrow(
                         () -> new IllegalStateException("segment " + segmentId + " awaits marking but has no row"));
         // Attributes come first, so that none that expires below the progress of the extents remains.
-        remainingRows -= segment.isDeleted()
+        remainingRows -= segment.isPurged()
                 ? rows.getAttributes().purgeSegment(segmentId, remainingRows)
                 : rows.getAttributes()
                         .deleteExpired(
                                 segmentId,
                                 rows.getProgress(segmentId).markedOffset(),
-                                segment.startOffset(),
+                                segment.getStoredStartOffset(),
                                 remainingRows);
-        removeExtents(segmentId, segment.isDeleted() ? Long.MAX_VALUE : segment.startOffset());
-        if (segment.isDeleted()) {
+        removeExtents(segmentId, segment.isPurged() ? Long.MAX_VALUE : segment.getStoredStartOffset());
+        if (segment.isPurged()) {
             List<WriterKey> writers = rows.scanWriters(segmentId)
                     .limit(remainingRows)
                     .map(WriterRow::getKey)
@@ -63,7 +63,7 @@ final class MarkingBatch {
         if (remainingRows == 0) {
             return false;
         }
-        if (segment.isDeleted()) {
+        if (segment.isPurged()) {
             rows.deleteSegment(segmentId);
         } else {
             rows.deletePendingMark(segmentId);

@@ -4,6 +4,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.table.TableRewrite;
 import io.epochstore.core.write.checkpoint.DurableVersion;
 import io.epochstore.core.write.checkpoint.SegmentOffset;
 import io.epochstore.core.write.checkpoint.Transaction;
@@ -51,6 +52,12 @@ public interface MaintenanceHost {
 
     /** Like {@link #truncateForRetention}, for the deletion of a segment that is still {@linkplain RuleSet#isExpired expired}. */
     CompletableFuture<Void> deleteExpiredSegment(long segmentId);
+
+    /** Like {@link #truncateForRetention}, for the end of the grace periods below {@code offset}. */
+    CompletableFuture<Void> endGracePeriods(long segmentId, long offset);
+
+    /** Blocks until the remaining merges of {@code rewrite} are durable. */
+    void rewriteTables(TableRewrite rewrite);
 
     /** Blocks until everything committed before the call is in the tables. */
     void checkpointNow();

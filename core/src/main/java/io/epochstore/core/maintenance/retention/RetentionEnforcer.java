@@ -49,6 +49,7 @@ public final class RetentionEnforcer {
     private final MaintenanceLoop loop;
     private final TruncationGate gate;
     private final EmptySegmentSweep emptySegments;
+    private final GraceSweep gracePeriods;
 
     // Confined to the loop.
     private CompletableFuture<?> pendingReschedule = CompletableFuture.completedFuture(null);
@@ -66,6 +67,7 @@ public final class RetentionEnforcer {
         this.settings = settings;
         this.clock = clock;
         this.gate = gate;
+        this.gracePeriods = new GraceSweep(context, clock, settings.batchSize());
         this.emptySegments = new EmptySegmentSweep(context, settings.batchSize());
         this.loop = new MaintenanceLoop("retention", context);
     }
@@ -100,6 +102,7 @@ public final class RetentionEnforcer {
         RuleSet rules = loadRules();
         runRemovals(planTruncations(evaluations, rules));
         runRemovals(emptySegments.planDeletions(rules));
+        runRemovals(gracePeriods.planEnds(rules, timeMillis));
 
         List<Evaluation> changes = evaluations.stream()
                 .filter(evaluation ->

@@ -75,6 +75,7 @@ final class PrefixState {
                         LogOperation.TruncateSegment _,
                         LogOperation.SetRetention _,
                         LogOperation.ChangeRule _,
+                        LogOperation.GraceOperation _,
                         LogOperation.WriterOperation _,
                         LogOperation.AttributeOperation _ -> {}
             }

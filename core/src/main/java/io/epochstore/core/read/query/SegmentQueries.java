@@ -125,6 +125,14 @@ public final class SegmentQueries {
                 .toList();
     }
 
+    public RecoveryQueries getRecoveryQueries(Lineage lineage, NameScope scope) {
+        return new RecoveryQueries(context, this, lineage, scope);
+    }
+
+    public UsageQueries getUsageQueries() {
+        return new UsageQueries(context, this);
+    }
+
     public List<SegmentRule> listRules(NameScope scope) {
         Rejections.checkAccess("", scope);
         return readLinearizably(
@@ -211,7 +219,7 @@ public final class SegmentQueries {
                         .withFork(state.read(snapshot -> lineage.findLatestFork(info.segmentId(), snapshot.tables())));
     }
 
-    private <T> T readLinearizably(Function<Snapshot, T> query) {
+    <T> T readLinearizably(Function<Snapshot, T> query) {
         return readLinearizably(query, _ -> {});
     }
 

@@ -145,7 +145,7 @@ final class TailDispatcher {
         List<LogOperation> controls = section.getControlOperations();
         if (controls.contains(new LogOperation.SealSegment(subscription.segmentId))) {
             completeSubscription(subscription);
-        } else if (!controls.isEmpty() && controls.getLast() instanceof LogOperation.DeleteSegment) {
+        } else if (controls.stream().anyMatch(LogOperation.DeleteSegment.class::isInstance)) {
             failSubscription(
                     subscription,
                     new ContainerException(

@@ -89,7 +89,10 @@ public final class ChangedRows {
                 batch.putPendingMark(delete.segmentId());
             }
             case LogOperation.ChangeRule change -> batch.changeRule(change.version(), change.ruleId(), change.rule());
+            case LogOperation.EndGrace end -> batch.putPendingMark(end.segmentId());
             case LogOperation.SealSegment _,
+                    LogOperation.StartGrace _,
+                    LogOperation.DeferGrace _,
                     LogOperation.SetRetention _,
                     LogOperation.WriterOperation _,
                     LogOperation.AttributeOperation _ -> {}

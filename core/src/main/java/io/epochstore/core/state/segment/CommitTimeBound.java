@@ -29,6 +29,13 @@ public final class CommitTimeBound {
         return tables.findMinCommitTimeMillis(LongMath.saturatedSubtract(timeMillis, MAX_ERROR_MILLIS));
     }
 
+    /** Returns {@code timeMillis} for a container that lacks the suspect intervals of {@code tables}: within one, it becomes its end. */
+    public static long findPortableTimeMillis(MetadataView tables, long timeMillis) {
+        return tables.scanSuspectEnds(timeMillis)
+                .takeWhile(endMillis -> tables.findMinCommitTimeMillis(endMillis) <= timeMillis)
+                .reduce(timeMillis, Math::max);
+    }
+
     /** Returns the latest of {@code nodeClock} and the buckets' clocks, which bounds every commit that has happened. */
     public static long readLatestTimeMillis(BucketDirectory buckets, Clock nodeClock) {
         return buckets.estimateTimesMillis().reduce(nodeClock.currentTimeMillis(), Math::max);

@@ -67,6 +67,22 @@ public final class EventTimeIndex {
         return new OffsetRange(startOffset, Math.max(startOffset, endOffset));
     }
 
+    /**
+     * Returns {@code attribute} for a copy of its segment that ends at {@code endOffset}. The entry of a later append moves to that
+     * offset, because the index has dropped the earlier entries that it supersedes. Another attribute of such an append is omitted.
+     */
+    public static Optional<Attribute> limitToOffset(Attribute attribute, long endOffset) {
+        if (attribute.expiryOffset() <= endOffset || attribute.expiryOffset() == Attribute.NEVER_EXPIRES) {
+            return Optional.of(attribute);
+        }
+        return attribute.key().namespace() >= 0
+                ? Optional.empty()
+                : Optional.of(new Attribute(
+                        attribute.key(),
+                        AttributeValue.ofLongs(Math.min(attribute.value().getLong(0), endOffset)),
+                        endOffset));
+    }
+
     private static long findOffset(Snapshot snapshot, SegmentState segment, long namespace, long timeMillis) {
         return findFloor(snapshot, segment, AttributeRange.upTo(namespace, timeMillis))
                 .map(entry -> Math.max(segment.getStartOffset(), entry.getLong(0)))

@@ -7,6 +7,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.metadata.GracePeriods;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Suspension;
 
@@ -31,12 +32,20 @@ public final class SegmentState {
         this(SegmentTransition.createRow(create));
     }
 
+    /** Applies an operation that has no commit time yet. The times of the resulting grace periods are therefore meaningless. */
     public void apply(LogOperation operation) {
-        checkState(!isDeleted(), "%s follows the deletion of its segment", operation);
+        apply(operation, /* commitTimeMillis= */ 0);
+    }
+
+    private void apply(LogOperation operation, long commitTimeMillis) {
+        checkState(
+                !isDeleted() || operation instanceof LogOperation.EndGrace,
+                "%s follows the deletion of its segment",
+                operation);
         if (operation instanceof LogOperation.AppendData append) {
             appendBytes(append.offset(), append.length());
         } else {
-            row = SegmentTransition.apply(toRow(), operation);
+            row = SegmentTransition.apply(toRow(), operation, commitTimeMillis);
         }
     }
 
@@ -51,7 +60,8 @@ public final class SegmentState {
         if (section.getControlOperations().isEmpty()) {
             appendBytes(section.startOffset(), section.payloadLength());
         } else {
-            section.decodeOperations().forEach(this::apply);
+            section.decodeOperations()
+                    .forEach(operation -> apply(operation, section.header().commitTimeMillis()));
         }
         if (section.payloadLength() > 0) {
             lastCommitTimeMillis = section.header().commitTimeMillis();
@@ -100,6 +110,10 @@ public final class SegmentState {
     /** Returns false while the length at which the segment was sealed is unproved. */
     public boolean isSealed() {
         return row.state() == SegmentRow.State.SEALED && row.suspension() != Suspension.APPENDS;
+    }
+
+    public GracePeriods getGrace() {
+        return row.grace();
     }
 
     public Suspension getSuspension() {

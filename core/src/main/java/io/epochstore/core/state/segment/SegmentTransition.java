@@ -1,5 +1,6 @@
 package io.epochstore.core.state.segment;
 
+import io.epochstore.core.api.Removal;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.metadata.SegmentRow;
 
@@ -24,8 +25,8 @@ public final class SegmentTransition {
                 0);
     }
 
-    /** Returns {@code row} after {@code operation}. The commit time belongs to the log chunk, so it does not change. */
-    public static SegmentRow apply(SegmentRow row, LogOperation operation) {
+    /** Returns {@code row} after {@code operation}. {@code commitTimeMillis} dates a removal; the caller sets the row's last commit time. */
+    public static SegmentRow apply(SegmentRow row, LogOperation operation, long commitTimeMillis) {
         return switch (operation) {
             case LogOperation.CreateSegment create -> createRow(create);
             case LogOperation.AppendData append ->
@@ -38,6 +39,22 @@ public final class SegmentTransition {
                 row.toBuilder().setStartOffset(truncate.startOffset()).build();
             case LogOperation.SetRetention change ->
                 row.toBuilder().replaceRetention(change.retention()).build();
+            case LogOperation.StartGrace start ->
+                row.toBuilder()
+                        .setGrace(row.grace()
+                                .withRemoval(new Removal(
+                                        start.cause(),
+                                        start.startOffset(),
+                                        start.endOffset(),
+                                        commitTimeMillis,
+                                        start.graceMillis())))
+                        .build();
+            case LogOperation.DeferGrace _ ->
+                row.toBuilder().setGrace(row.grace().withShortenedRetention()).build();
+            case LogOperation.EndGrace end ->
+                row.toBuilder()
+                        .setGrace(row.grace().withoutBytesBelow(end.offset()))
+                        .build();
             case LogOperation.ChangeRule _,
                     LogOperation.OpenWriter _,
                     LogOperation.RemoveWriter _,

@@ -78,15 +78,21 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
 
     /** Scans all segments in the order of their ids, deleted ones included. */
     public Stream<SegmentRow> scanSegments() {
+        return scanSegments(0);
+    }
+
+    /** Like {@link #scanSegments()}, from {@code firstSegmentId} on. */
+    public Stream<SegmentRow> scanSegments(long firstSegmentId) {
         Map<Long, SegmentState> changed = loadSegments(log.stream()
                 .flatMap(chunk -> chunk.getHeader().segments().stream())
                 .map(SegmentOperations::segmentId)
+                .filter(segmentId -> segmentId >= firstSegmentId)
                 .distinct()
                 .toList());
         Comparator<SegmentRow> idOrder = Comparator.comparingLong(SegmentRow::segmentId);
         return Streams.stream(Iterators.mergeSorted(
                 List.of(
-                        tables.scanSegments(0)
+                        tables.scanSegments(firstSegmentId)
                                 .filter(row -> !changed.containsKey(row.segmentId()))
                                 .iterator(),
                         changed.values().stream()

@@ -1,5 +1,6 @@
 package io.epochstore.core.tools.fsck;
 
+import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.recovery.CollectedJournal;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Phase;
 import io.epochstore.core.tools.fsck.FsckCheckpoint.Position;
@@ -52,10 +53,14 @@ record ContainerCheck(CheckContext context, boolean findsLeaks, Consumer<List<Fs
         }
     }
 
-    /** Returns the segments that exist at the end of the live log. */
-    private List<FsckReport.Segment> verifyRows() {
+    /** Returns the segments that exist or are recoverable at the end of the live log. */
+    private List<SegmentRow> verifyRows() {
         Findings findings = context.findings();
-        List<FsckReport.Segment> segments = new LogReplayCheck(context.inspector(), findings).replayLiveLog();
+        List<SegmentRow> rows = new LogReplayCheck(context.inspector(), findings).replayLiveLog();
+        List<FsckReport.Segment> segments = rows.stream()
+                .filter(row -> !row.isDeleted())
+                .map(row -> new FsckReport.Segment(row.segmentId(), row.name(), row.startOffset(), row.length()))
+                .toList();
         new PackCheck(context).verifyPacks();
         new ScheduleCheck(context).verifySegments();
         context.inspector()
@@ -75,10 +80,10 @@ record ContainerCheck(CheckContext context, boolean findsLeaks, Consumer<List<Fs
                 segment -> findings.addToTotal(Total.RETAINED_BYTES, segment.length() - segment.startOffset()));
         findings.saveCheckpoint(Position.atStartOf(Phase.EXTENTS));
         onSegments.accept(segments);
-        return segments;
+        return rows;
     }
 
-    private void verifyExtents(List<FsckReport.Segment> segments) {
+    private void verifyExtents(List<SegmentRow> segments) {
         new ExtentCheck(context).verifySegments(segments, context.findings().getPosition());
         context.findings().saveCheckpoint(Position.atStartOf(Phase.LISTING));
     }

@@ -44,8 +44,8 @@ final class ExtentCheck {
         this.inspector = context.inspector();
     }
 
-    void verifySegments(List<FsckReport.Segment> segments, Position start) {
-        for (FsckReport.Segment segment : segments) {
+    void verifySegments(List<SegmentRow> segments, Position start) {
+        for (SegmentRow segment : segments) {
             long segmentId = segment.segmentId();
             if (segmentId >= start.segmentId()) {
                 verifySegment(segment, segmentId == start.segmentId() ? start.offset() : 0);
@@ -55,13 +55,13 @@ final class ExtentCheck {
         verifyPendingChunks();
     }
 
-    private void verifySegment(FsckReport.Segment segment, long startOffset) {
+    private void verifySegment(SegmentRow segment, long startOffset) {
         List<Damage.DamagedRange> losses = new ArrayList<>();
         verifyPages(segment.segmentId(), startOffset, losses);
         losses.stream()
-                .filter(range -> range.endOffset() > segment.startOffset())
+                .filter(range -> range.endOffset() > segment.getStoredStartOffset())
                 .forEach(range -> context.findings()
-                        .addLostRange(FsckReport.LostRange.of(range, segment.name(), segment.startOffset())
+                        .addLostRange(FsckReport.LostRange.of(range, segment.name(), segment.getStoredStartOffset())
                                 .withSegmentId(toPublicId(range.segmentId()))));
     }
 
@@ -116,7 +116,7 @@ final class ExtentCheck {
     private long findLastHistoryOffset(MetadataView metadata, long segmentId) {
         Optional<SegmentRow> row = metadata.getSegment(segmentId);
         long historyOffset = 0;
-        long lowOffset = row.map(SegmentRow::startOffset).orElse(0L);
+        long lowOffset = row.map(SegmentRow::getStoredStartOffset).orElse(0L);
         long highOffset = row.map(SegmentRow::length).orElse(0L);
         while (lowOffset < highOffset) {
             long middleOffset = LongMath.mean(lowOffset, highOffset);
@@ -132,25 +132,23 @@ final class ExtentCheck {
         return historyOffset;
     }
 
-    /** Returns empty if the segment is deleted, or exists only in the live log. */
+    /** Returns empty if the segment is purged, or exists only in the live log. */
     private Optional<Page> readPage(long segmentId, long offset) {
         return inspector.runQuery(version -> {
             MetadataView metadata = version.metadata();
-            return metadata.getSegment(segmentId)
-                    .filter(row -> !row.isDeleted())
-                    .map(row -> {
-                        long startOffset = Math.max(offset, row.startOffset());
-                        List<ExtentRow> extents = metadata.scanExtents(segmentId, startOffset)
-                                .limit(PAGE_SIZE)
-                                .toList();
-                        return new Page(
-                                startOffset,
-                                row.length(),
-                                extents,
-                                extents.stream()
-                                        .filter(extent -> isUnlisted(metadata, extent))
-                                        .toList());
-                    });
+            return metadata.getSegment(segmentId).filter(row -> !row.isPurged()).map(row -> {
+                long startOffset = Math.max(offset, row.getStoredStartOffset());
+                List<ExtentRow> extents = metadata.scanExtents(segmentId, startOffset)
+                        .limit(PAGE_SIZE)
+                        .toList();
+                return new Page(
+                        startOffset,
+                        row.length(),
+                        extents,
+                        extents.stream()
+                                .filter(extent -> isUnlisted(metadata, extent))
+                                .toList());
+            });
         });
     }
 

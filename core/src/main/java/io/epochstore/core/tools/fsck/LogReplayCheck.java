@@ -7,7 +7,6 @@ import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.state.segment.SegmentTransition;
-import io.epochstore.core.tools.fsck.FsckReport.Segment;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +23,11 @@ final class LogReplayCheck {
         this.inspector = inspector;
     }
 
-    /** Returns the segments that exist at the end of the live log. */
-    List<Segment> replayLiveLog() {
+    /** Returns the segments that exist or are recoverable at the end of the live log. */
+    List<SegmentRow> replayLiveLog() {
         List<SegmentRow> rows = inspector.runQuery(version -> version.metadata()
                 .scanSegments(0)
-                .filter(row -> !row.isDeleted())
+                .filter(row -> !row.isPurged())
                 .toList());
         rows.forEach(row -> segments.put(row.segmentId(), row));
         for (LiveChunk chunk : inspector.getVersion().liveLog()) {
@@ -37,9 +36,7 @@ final class LogReplayCheck {
                 group.decodeOperations().forEach(operation -> applyOperation(header.key(), operation));
             }
         }
-        return segments.values().stream()
-                .map(row -> new Segment(row.segmentId(), row.name(), row.startOffset(), row.length()))
-                .toList();
+        return List.copyOf(segments.values());
     }
 
     private void applyOperation(LogKey key, LogOperation operation) {
@@ -49,15 +46,15 @@ final class LogReplayCheck {
             if (segments.putIfAbsent(segmentId, SegmentTransition.createRow(create)) != null) {
                 addCorruption(key, "it creates segment " + segmentId + ", which exists");
             }
-        } else if (segment == null) {
+        } else if (segment == null || (segment.isDeleted() && !(operation instanceof LogOperation.EndGrace))) {
             addCorruption(key, "it changes segment " + segmentId + ", which does not exist");
         } else {
             if (operation instanceof LogOperation.AppendData append && append.offset() != segment.length()) {
                 findings.addGap(segmentId, key + " appends", segment.length(), append.offset());
             }
             try {
-                SegmentRow next = SegmentTransition.apply(segment, operation);
-                segments.compute(segmentId, (_, _) -> next.isDeleted() ? null : next);
+                SegmentRow next = SegmentTransition.apply(segment, operation, /* commitTimeMillis= */ 0);
+                segments.compute(segmentId, (_, _) -> next.isPurged() ? null : next);
             } catch (IllegalArgumentException invalidRow) {
                 addCorruption(key, operation + " is invalid: " + invalidRow.getMessage());
             }

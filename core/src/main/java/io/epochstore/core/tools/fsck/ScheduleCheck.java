@@ -36,9 +36,13 @@ record ScheduleCheck(CheckContext context) {
             List<Problem> problems = new ArrayList<>();
             for (SegmentRow segment : segments) {
                 long segmentId = segment.segmentId();
-                if ((segment.isDeleted() || hasTruncatedExtent(rows, segment)) && !rows.hasPendingMark(segmentId)) {
+                if ((segment.isPurged() || hasTruncatedExtent(rows, segment)) && !rows.hasPendingMark(segmentId)) {
                     problems.add(
                             createProblem(segmentId, "it is deleted or has truncated extents, but no pending mark"));
+                }
+                if (!segment.grace().isEmpty()
+                        && rows.scanGracePeriods(segmentId).limit(1).noneMatch(entry -> entry.getKey() == segmentId)) {
+                    problems.add(createProblem(segmentId, "its grace period is not indexed, and would never end"));
                 }
                 if (segmentId < backfillEndId
                         && rows.findRetentionDueTimeMillis(segmentId)
@@ -57,9 +61,9 @@ record ScheduleCheck(CheckContext context) {
 
     private static boolean hasTruncatedExtent(MetadataView rows, SegmentRow segment) {
         long segmentId = segment.segmentId();
-        return segment.startOffset() > 0
+        return segment.getStoredStartOffset() > 0
                 && rows.scanExtents(segmentId, rows.getProgress(segmentId).markedOffset())
                         .limit(1)
-                        .anyMatch(extent -> extent.getEndOffset() <= segment.startOffset());
+                        .anyMatch(extent -> extent.getEndOffset() <= segment.getStoredStartOffset());
     }
 }

@@ -125,7 +125,7 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
         return segments.isProvedDeleted(segmentId)
                 ? Long.MAX_VALUE
                 : segments.findSegment(segmentId)
-                        .map(SegmentDraft::getStartOffset)
+                        .map(SegmentDraft::getStoredStartOffset)
                         .orElse(0L);
     }
 
@@ -134,7 +134,7 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
         maxSegmentId = Math.max(maxSegmentId, segmentId);
         Optional<SegmentDraft> segment = segments.findSegment(segmentId);
         Optional<String> name = segment.flatMap(SegmentDraft::findName).or(() -> lostAndFound.findName(segmentId));
-        long startOffset = segment.map(SegmentDraft::getStartOffset).orElse(0L);
+        long startOffset = segment.map(SegmentDraft::getStoredStartOffset).orElse(0L);
         List<ByteSource> proved = new ArrayList<>();
         for (ByteSource source : sources) {
             if (source.role() == ByteSource.Role.UNPROVED) {
@@ -144,7 +144,7 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
                 proved.add(source);
             }
         }
-        if (segment.filter(SegmentDraft::isLive).isPresent()) {
+        if (segment.filter(SegmentDraft::keepsBytes).isPresent()) {
             coverPage(segment.get(), page, proved);
         } else if (!proved.isEmpty() && rows.isUnallocated(segmentId)) {
             throw new LostTailException();

@@ -68,7 +68,7 @@ final class SegmentCover {
         this.output = output;
         this.defaultLossCause = segment.findLossCause().orElse(defaultLossCause);
         this.timeMillis = timeMillis;
-        this.offset = segment.getStartOffset();
+        this.offset = segment.getStoredStartOffset();
     }
 
     /** Covers as much as no later page can affect. {@code added} are the sources of {@code page}. */
@@ -156,7 +156,7 @@ final class SegmentCover {
     }
 
     private boolean canReference(ByteSource source, Set<StoredRange> duplicated) {
-        return (source.startOffset() == offset || offset == segment.getStartOffset())
+        return (source.startOffset() == offset || offset == segment.getStoredStartOffset())
                 && (source.role() == Role.REFERENCED
                         || (source.role() == Role.UNMARKED && !duplicated.contains(source.range())));
     }

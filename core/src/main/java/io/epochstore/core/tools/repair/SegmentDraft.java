@@ -5,6 +5,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.metadata.GracePeriods;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.state.segment.SegmentTransition;
@@ -58,8 +59,9 @@ final class SegmentDraft {
         return Optional.of(row.name()).filter(name -> !name.isEmpty());
     }
 
-    long getStartOffset() {
-        return row.startOffset();
+    /** Returns the first offset that is retained or recoverable. */
+    long getStoredStartOffset() {
+        return row.getStoredStartOffset();
     }
 
     long getLength() {
@@ -72,6 +74,16 @@ final class SegmentDraft {
 
     boolean isDeleted() {
         return row.isDeleted();
+    }
+
+    /** Returns whether the segment is deleted, and the repaired container keeps none of its bytes. */
+    boolean isPurged() {
+        return row.isPurged() || (isDeleted() && !recorded);
+    }
+
+    /** Returns whether the repaired container keeps this segment's bytes, as retained or as recoverable. */
+    boolean keepsBytes() {
+        return recorded && !isPurged();
     }
 
     boolean isSealed() {
@@ -139,10 +151,28 @@ final class SegmentDraft {
     }
 
     void markDeleted() {
-        row = row.toBuilder().setState(SegmentRow.State.DELETED).build();
+        row = row.toBuilder()
+                .setState(SegmentRow.State.DELETED)
+                .setGrace(GracePeriods.NONE)
+                .build();
     }
 
-    void raiseStartOffset(long offset) {
+    /** Records that the bytes below {@code offset} are neither retained nor recoverable. */
+    void raiseStoredStartOffset(long offset) {
+        raiseStartOffset(offset);
+        endGracePeriods(offset);
+    }
+
+    private void endGracePeriods(long offset) {
+        row = row.toBuilder().setGrace(row.grace().withoutBytesBelow(offset)).build();
+    }
+
+    /** Returns the offset below which {@code version} proves that no byte is recoverable. It only ever rises. */
+    private static long getDiscardedOffset(SegmentRow version) {
+        return version.isPurged() ? Long.MAX_VALUE : version.getStoredStartOffset();
+    }
+
+    private void raiseStartOffset(long offset) {
         raiseLength(offset);
         row = row.toBuilder()
                 .setStartOffset(Math.max(row.startOffset(), offset))
@@ -164,7 +194,13 @@ final class SegmentDraft {
     /** Merges one version of the segment's row. The name of the first one stays. */
     void mergeRow(SegmentRow other) {
         SegmentRow laterPolicy = other.retentionVersion() > row.retentionVersion() ? other : row;
+        GracePeriods laterGrace =
+                other.grace().getEndOffset() > row.grace().getEndOffset() ? other.grace() : row.grace();
+        long discardedOffset = Math.max(getDiscardedOffset(row), getDiscardedOffset(other));
         row = laterPolicy.toBuilder()
+                .setGrace(new GracePeriods(
+                        laterGrace.withoutBytesBelow(discardedOffset).removals(),
+                        laterPolicy.grace().retentionShortened()))
                 .setName(findName().orElse(other.name()))
                 .setState(Comparators.max(row.state(), other.state()))
                 .setStartOffset(Math.max(row.startOffset(), other.startOffset()))
@@ -202,8 +238,12 @@ final class SegmentDraft {
         for (LogOperation operation : operations) {
             if (operation instanceof LogOperation.TruncateSegment truncate) {
                 raiseStartOffset(truncate.startOffset());
-            } else if (!(operation instanceof LogOperation.CreateSegment) && !isDeleted()) {
-                row = SegmentTransition.apply(row, operation);
+            } else if (!(operation instanceof LogOperation.CreateSegment)
+                    && (!isDeleted() || operation instanceof LogOperation.EndGrace)) {
+                long discardedOffset = getDiscardedOffset(row);
+                row = SegmentTransition.apply(row, operation, section.header().commitTimeMillis());
+                // The row may be newer than the operation.
+                endGracePeriods(discardedOffset);
             }
         }
     }
@@ -226,6 +266,9 @@ final class SegmentDraft {
         SegmentRow.Builder repaired = row.toBuilder()
                 .setSuspension(isDeleted() ? Suspension.NONE : getSuspension())
                 .setLastCommitTimeMillis(Math.max(row.lastCommitTimeMillis(), lastExtentTimeMillis));
+        if (isPurged()) {
+            repaired.setGrace(GracePeriods.NONE);
+        }
         if (row.retentionVersion() < SegmentRow.FIRST_RETENTION_VERSION) {
             repaired.replaceRetention(RetentionPolicy.KEEP_ALL);
         }

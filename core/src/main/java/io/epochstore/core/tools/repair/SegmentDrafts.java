@@ -70,7 +70,7 @@ final class SegmentDrafts {
     /** A segment id is never reused, so either a stored deletion proves this, or complete tables without a row. */
     boolean isProvedDeleted(long segmentId) {
         return findSegment(segmentId)
-                .map(SegmentDraft::isDeleted)
+                .map(SegmentDraft::isPurged)
                 .orElseGet(() -> isCoveredByListedChunks(segmentId)
                         && !hasLostAndFoundEntry.test(segmentId)
                         && tables.findLossCause(Table.LOST_AND_FOUND.encodeKey(segmentId))

@@ -83,7 +83,8 @@ final class SurvivingRows {
         nameEntries.forEach(this::addName);
         lostAndFound.getStoredRows().stream()
                 .filter(row -> row.segmentStartOffset() > 0)
-                .forEach(row -> segments.requireSegment(row.segmentId()).raiseStartOffset(row.segmentStartOffset()));
+                .forEach(row ->
+                        segments.requireSegment(row.segmentId()).raiseStoredStartOffset(row.segmentStartOffset()));
     }
 
     /** Applies the log of {@code survey}, after which {@code tailLossCause} may have held any number of operations. Blocks. */
@@ -140,7 +141,9 @@ final class SurvivingRows {
     /** Returns whether the rows have no live segment for {@code segmentId}, so that no check has read its chunks. */
     boolean isUnchecked(long segmentId) {
         return isAdopted(segmentId)
-                || segments.findSegment(segmentId).filter(SegmentDraft::isLive).isEmpty();
+                || segments.findSegment(segmentId)
+                        .filter(SegmentDraft::keepsBytes)
+                        .isEmpty();
     }
 
     /** Returns whether neither the tables nor the log, nor a known loss in them, account for the creation of {@code segmentId}. */
@@ -231,6 +234,8 @@ final class SurvivingRows {
             case PENDING_MARKS, DAMAGED_EXTENTS, KNOWN_DAMAGE -> {}
             // Without their counter, the next owner rebuilds them.
             case RETENTION_QUEUE, RETENTION_TIMES -> {}
+            // Each segment row writes its entry.
+            case GRACE_PERIODS -> {}
             default -> copyRow(entry);
         }
     }
@@ -286,8 +291,8 @@ final class SurvivingRows {
     private void addProgress(SurvivingTables.Entry entry) {
         findUnprovedOrKnownSegment(Table.decodeField(entry.getKey(), 0)).ifPresent(segment -> {
             entry.streamValues()
-                    .forEach(row ->
-                            segment.raiseStartOffset(codec.decodeProgress(row).markedOffset()));
+                    .forEach(row -> segment.raiseStoredStartOffset(
+                            codec.decodeProgress(row).markedOffset()));
             if (entry.hasTombstone()) {
                 segment.markDeleted();
             }

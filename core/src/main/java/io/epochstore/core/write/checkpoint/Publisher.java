@@ -8,6 +8,7 @@ import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.layout.UploadAbandonedException;
 import io.epochstore.core.format.table.MergePlan;
+import io.epochstore.core.format.table.TableRewrite;
 import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OneShotTimer;
@@ -37,6 +38,7 @@ public final class Publisher implements AutoCloseable {
     private final VersionSet versions;
     private final MemoryBudget tableBudget;
     private final TableMerger merger;
+    private final RewriteQueue rewrites;
     private final Duration maxDelay;
     private final OneShotTimer timer;
     private final OneShotTimer damagePollTimer;
@@ -71,6 +73,7 @@ public final class Publisher implements AutoCloseable {
         this.versions = versions;
         this.tableBudget = tableBudget;
         this.merger = new TableMerger(context, tableStore, versions, tableBudget);
+        this.rewrites = new RewriteQueue(tableStore, context.damage());
         this.maxDelay = maxDelay;
         this.timer = new OneShotTimer(context.executor(), this::publishNow);
         this.damagePollTimer = new OneShotTimer(context.executor(), this::startDueWork);
@@ -98,6 +101,16 @@ public final class Publisher implements AutoCloseable {
         batch.checkpoints.add(checkpoint);
         publishNow();
         return batch.durable;
+    }
+
+    /** Returns a future that completes when the remaining merges of {@code rewrite} are durable. Thread-safe. */
+    public CompletableFuture<Void> rewriteTables(TableRewrite rewrite) {
+        var result = new CompletableFuture<Void>();
+        context.executor().execute(() -> {
+            rewrites.addRequest(rewrite, result);
+            startDueWork();
+        });
+        return result;
     }
 
     /** Publishes whatever waits, and starts a table merge if one is due. */
@@ -144,7 +157,7 @@ public final class Publisher implements AutoCloseable {
         }
         List<TableChunkDescriptor> tables = versions.getCurrent().journal().tables();
         if (!merging) {
-            planMerge(tables).ifPresent(this::startMerge);
+            rewrites.chooseMerge(tables, planMerge(tables)).ifPresent(this::startMerge);
         }
         if (!merging && tableStore.planMerge(tables).isPresent()) {
             damagePollTimer.startIfIdle(EpochContext.DAMAGE_POLL_INTERVAL);
@@ -166,6 +179,7 @@ public final class Publisher implements AutoCloseable {
                 _ -> {
                     publishing = false;
                     merging &= merge == null;
+                    Optional.ofNullable(merge).ifPresent(rewrites::recordResult);
                     batch.durable.complete(null);
                     startDueWork();
                 });

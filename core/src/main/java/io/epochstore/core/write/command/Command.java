@@ -13,6 +13,7 @@ public abstract sealed class Command<T> extends PendingRequest<T>
                 OpenWritersCommand,
                 RemoveWriterCommand,
                 CreateCommand,
+                DiscardCommand,
                 ImportAttributesCommand,
                 ChangeRulesCommand,
                 SegmentCommand,

@@ -1,5 +1,7 @@
 package io.epochstore.core.write.command;
 
+import com.google.common.collect.Iterables;
+import io.epochstore.core.api.Removal;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.log.LogOperation;
@@ -7,6 +9,7 @@ import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.write.commit.Charges;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
@@ -58,8 +61,12 @@ public final class SegmentCommand extends Command<SegmentInfo> {
                         segment.isSealed() ? List.of() : List.of(new LogOperation.SealSegment(segment.getId())));
     }
 
-    public static SegmentCommand forTruncate(long segmentId, long offset) {
-        return forRemoval(segmentId, ANY_EPOCH, (segment, _) -> planTruncate(segment, offset));
+    public static SegmentCommand forTruncate(long segmentId, long offset, Duration grace) {
+        return forRemoval(
+                segmentId,
+                ANY_EPOCH,
+                (segment, _) ->
+                        addGrace(planTruncate(segment, offset), segment, Removal.Cause.TRUNCATION, offset, grace));
     }
 
     /**
@@ -67,12 +74,18 @@ public final class SegmentCommand extends Command<SegmentInfo> {
      * pause of retention does not wait for a command that a renewal has carried into the next epoch.
      */
     public static SegmentCommand forRetentionTruncate(
-            long segmentId, long offset, RetentionPolicy expectedPolicy, long epoch) {
+            long segmentId, long offset, RetentionPolicy expectedPolicy, long epoch, Duration grace) {
         return forRemoval(
                 segmentId,
                 epoch,
-                (segment, _) ->
-                        segment.getRetention().equals(expectedPolicy) ? planTruncate(segment, offset) : List.of());
+                (segment, _) -> segment.getRetention().equals(expectedPolicy)
+                        ? addGrace(
+                                planTruncate(segment, offset),
+                                segment,
+                                Removal.Cause.RETENTION,
+                                offset,
+                                segment.getGrace().retentionShortened() ? grace : Duration.ZERO)
+                        : List.of());
     }
 
     /** Deletes the segment if the rules still let it expire, and only in {@code epoch}. */
@@ -84,15 +97,30 @@ public final class SegmentCommand extends Command<SegmentInfo> {
     }
 
     public static SegmentCommand forSetRetention(
-            long segmentId, RetentionPolicy retention, OptionalLong expectedVersion) {
+            long segmentId, RetentionPolicy retention, OptionalLong expectedVersion, Duration grace) {
         return forChange(
                 segmentId,
-                (segment, _) ->
-                        planSetRetention(segment, retention, expectedVersion.orElse(segment.getRetentionVersion())));
+                (segment, _) -> planSetRetention(
+                        segment, retention, expectedVersion.orElse(segment.getRetentionVersion()), grace));
     }
 
-    public static SegmentCommand forDelete(long segmentId) {
-        return forRemoval(segmentId, ANY_EPOCH, (segment, _) -> planDelete(segment));
+    public static SegmentCommand forDelete(long segmentId, Duration grace) {
+        return forRemoval(
+                segmentId,
+                ANY_EPOCH,
+                (segment, _) ->
+                        addGrace(planDelete(segment), segment, Removal.Cause.DELETION, segment.getLength(), grace));
+    }
+
+    /** Returns {@code removal}, preceded by a grace period for its bytes if it has any. */
+    private static List<LogOperation> addGrace(
+            List<LogOperation> removal, SegmentState segment, Removal.Cause cause, long endOffset, Duration grace) {
+        if (grace.isZero() || endOffset <= segment.getStartOffset()) {
+            return removal;
+        }
+        var start = new LogOperation.StartGrace(
+                segment.getId(), cause, segment.getStartOffset(), endOffset, grace.toMillis());
+        return List.of(start, Iterables.getOnlyElement(removal));
     }
 
     private static List<LogOperation> planDelete(SegmentState segment) {
@@ -101,10 +129,13 @@ public final class SegmentCommand extends Command<SegmentInfo> {
 
     /** An unchanged policy is logged too, because only a new version refuses the delayed copies of earlier requests. */
     private static List<LogOperation> planSetRetention(
-            SegmentState segment, RetentionPolicy retention, long expectedVersion) {
+            SegmentState segment, RetentionPolicy retention, long expectedVersion, Duration grace) {
         long version = segment.getRetentionVersion();
         if (expectedVersion == version) {
-            return List.of(new LogOperation.SetRetention(segment.getId(), retention));
+            var change = new LogOperation.SetRetention(segment.getId(), retention);
+            return grace.isPositive() && retention.hasShorterLimitThan(segment.getRetention())
+                    ? List.of(change, new LogOperation.DeferGrace(segment.getId()))
+                    : List.of(change);
         }
         if (expectedVersion >= SegmentRow.FIRST_RETENTION_VERSION
                 && expectedVersion < version

@@ -4,6 +4,7 @@ import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The cached segments. What an append needs is in the columns, and the rest in an attached {@link SegmentState}. */
@@ -47,6 +48,13 @@ final class SegmentRows extends RowTable<Long, SegmentState> {
             segment.appendBytes(segment.getLength(), getLength(row) - segment.getLength());
         }
         return segment;
+    }
+
+    /** Like {@link #requireSegment}, but also returns a deleted segment that still has a row. */
+    Optional<SegmentState> findState(long segmentId) {
+        int row = findSegment(segmentId);
+        return Optional.ofNullable(exists(row) ? (SegmentState) getAttachment(row) : null)
+                .map(segment -> segment.isDeleted() ? segment : requireSegment(segmentId));
     }
 
     boolean isOpen(int row) {

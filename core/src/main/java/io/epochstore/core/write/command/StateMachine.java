@@ -18,6 +18,7 @@ import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.write.commit.GroupCommit;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,6 +85,11 @@ final class StateMachine {
         return rows.segments.requireSegment(segmentId);
     }
 
+    /** Returns a pinned segment that has a row, even if it is deleted. */
+    Optional<SegmentState> findSegment(long segmentId) {
+        return rows.segments.findState(segmentId);
+    }
+
     /** Returns the id of the new segment, or of the one that an earlier attempt with the same token created. */
     long createSegment(
             String name,
@@ -125,7 +131,7 @@ final class StateMachine {
     void changeSegment(SegmentState segment, LogOperation operation, long commandSerial) {
         segment.apply(operation);
         rows.segments.put(segment.getId(), segment, commandSerial);
-        if (segment.isDeleted()) {
+        if (operation instanceof LogOperation.DeleteSegment) {
             rows.names.put(segment.getName(), null, commandSerial);
             nameVersions.recordDeletion(segment.getName(), log.getOpenSlot());
         }

@@ -154,7 +154,7 @@ public final class LocalBenchmark {
                 Emulators emulators = new Emulators(cluster.getEmulatorEndpoints(), workload.logBuckets());
                 BenchmarkStore store = new BenchmarkStore(cluster.getStoreUri())) {
             Optional<History> history = preloadHistory(cluster, store, emulators);
-            cluster.setNodeOptions(options.nodeOptions());
+            cluster.setNodeOptions(LocalCluster.disableGracePeriod(options.nodeOptions()));
             for (int index = 0; workload.zones() > 1 && index < workload.nodes(); index++) {
                 cluster.getNodes().get(index).setZone("zone-" + workload.getZone(index));
             }

@@ -65,6 +65,7 @@ final class ScenarioCluster implements AutoCloseable {
         historyPath = directory.resolve("history.jsonl");
         processes = LocalCluster.startWithoutNodes(
                 new ClusterSpec(directory, storeSpec, nodeCount, containerCount, 0, 0, true));
+        processes.setNodeOptions(LocalCluster.disableGracePeriod(List.of()));
         if (storeSpec instanceof StoreSpec.Emulated) {
             System.setProperty("aws.accessKeyId", LocalCluster.EMULATOR_CREDENTIAL);
             System.setProperty("aws.secretAccessKey", LocalCluster.EMULATOR_CREDENTIAL);

@@ -1,0 +1,53 @@
+package io.epochstore.cli.backup;
+
+import io.epochstore.backup.copy.StoredVersion;
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.core.format.metadata.SegmentRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+
+/** Finds the backups that an erasure does not reach. */
+public final class BackupSearch {
+    private static final int MAX_CONCURRENT_CONTAINERS = 16;
+
+    private final RepositoryOption repositoryOption;
+
+    /**
+     * The ids of the backups that began before an erasure had finished.
+     *
+     * @param withSegment those in which a selected segment exists, is recoverable or awaits marking
+     * @param withPossibleRemnants the others. A pack or a table chunk keeps parts of a segment for a while after its deletion
+     */
+    public record Result(List<Long> withSegment, List<Long> withPossibleRemnants) {}
+
+    /** Fails unless {@code uri} is a repository, so that a wrong one is found before the erasure. */
+    public BackupSearch(String uri) {
+        repositoryOption = RepositoryOption.of(uri);
+        repositoryOption.useRepository(_ -> {});
+    }
+
+    /** Searches {@code containerIds} of every complete backup for a name that {@code isSelected}. */
+    public Result findBackups(List<Integer> containerIds, Predicate<String> isSelected) {
+        var result = new Result(new ArrayList<>(), new ArrayList<>());
+        repositoryOption.useRepository(repository -> {
+            for (Backup backup : repository.readIntactCatalog().backups()) {
+                // A backup of another cluster may have another container count.
+                List<Boolean> matches = containerIds.stream()
+                        .filter(containerId ->
+                                containerId < repository.getIdentity().containerCount())
+                        .gather(Gatherers.mapConcurrent(
+                                MAX_CONCURRENT_CONTAINERS,
+                                (Integer containerId) -> StoredVersion.read(repository, backup, containerId)
+                                        .getRows()
+                                        .scanSegments(0)
+                                        .map(SegmentRow::name)
+                                        .anyMatch(isSelected)))
+                        .toList();
+                (matches.contains(true) ? result.withSegment() : result.withPossibleRemnants()).add(backup.backupId());
+            }
+        });
+        return result;
+    }
+}

@@ -1,0 +1,161 @@
+package io.epochstore.cli.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.epochstore.cli.config.SegmentName;
+import io.epochstore.cli.output.CommandFailedException;
+import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.cli.output.FailureTally;
+import io.epochstore.cli.output.ProgressReporter;
+import io.epochstore.cli.output.ResultPrinter;
+import io.epochstore.cli.output.TextTable;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.RecoverableSegment;
+import io.epochstore.client.SegmentInfo;
+import io.epochstore.client.SegmentSelector;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Undoes removals by copying their bytes into new segments. */
+@Command(
+        name = "recover",
+        description =
+                "Copy a deleted or truncated segment into a new one, within its grace period. Run it again after an interruption.")
+public final class RecoverCommand implements Runnable {
+    private static final int MAX_CONCURRENT_SEGMENTS = 64;
+
+    @Spec
+    private CommandSpec command;
+
+    @Parameters(paramLabel = "NAME", arity = "0..1", description = "The name that 'segment recoverable' prints.")
+    private @Nullable String name;
+
+    @Option(names = "--prefix", paramLabel = "PREFIX", description = "Recover every name that starts with this.")
+    private @Nullable String prefix;
+
+    @Option(
+            names = "--id",
+            paramLabel = "ID",
+            description = "Choose among the segments that have had NAME; by default, the one that was removed last.")
+    private @Nullable Long segmentId;
+
+    @Option(
+            names = "--as",
+            paramLabel = "NAME",
+            description = "The new segment's name; by default, the old one, which must be free.")
+    private @Nullable String newName;
+
+    @Option(names = "--suffix", paramLabel = "TEXT", description = "Append this to each old name.")
+    private String suffix = "";
+
+    @Option(names = "--removed-only", description = "Omit the bytes that a truncated segment still retains.")
+    private boolean removedOnly;
+
+    @Option(names = "--dry-run", description = "Print what would be recovered, and change nothing.")
+    private boolean dryRun;
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    @Mixin
+    private ResultPrinter printer;
+
+    private final LongAdder copiedBytes = new LongAdder();
+
+    /** One recovery. {@code segmentId} is that of the new segment, or 0 in a dry run. */
+    record Result(String sourceName, String name, long segmentId, long startOffset, long length) {}
+
+    @Override
+    public void run() {
+        checkArgument((name == null) != (prefix == null), "give either NAME or --prefix");
+        checkArgument(
+                prefix == null || (newName == null && segmentId == null),
+                "--as and --id need NAME; with --prefix, use --suffix");
+        var selector = new SegmentSelector(
+                SegmentName.requireDecoded(requireNonNull(name == null ? prefix : name)), prefix != null);
+        var failures = new FailureTally(command, /* singleSegment= */ prefix == null);
+        try (EpochstoreClient client = connection.connectClient();
+                var _ = new ProgressReporter(
+                        command, () -> "Copied " + TextTable.formatMegabytes(copiedBytes.sum()) + " MB")) {
+            ExecutorService workers = Executors.newFixedThreadPool(
+                    MAX_CONCURRENT_SEGMENTS, Thread.ofVirtual().factory());
+            try {
+                new BulkRun(command, failures)
+                        .sendRequests(
+                                "Recovering",
+                                List.copyOf(selectSources(client, selector)),
+                                RecoverableSegment::name,
+                                source -> CompletableFuture.supplyAsync(() -> recoverSegment(client, source), workers),
+                                this::printResult);
+            } finally {
+                workers.shutdownNow();
+            }
+        }
+        failures.throwIfFailed();
+    }
+
+    private void printResult(Result result) {
+        printer.printResult(
+                result,
+                "%s offsets %s to %s of '%s' as '%s'"
+                        .formatted(
+                                dryRun ? "Would recover" : "Recovered",
+                                result.startOffset(),
+                                result.length(),
+                                result.sourceName(),
+                                result.name()));
+    }
+
+    private Collection<RecoverableSegment> selectSources(EpochstoreClient client, SegmentSelector selector) {
+        Map<String, RecoverableSegment> latestByName = new TreeMap<>();
+        client.getRemovals().listRecoverable(selector).stream()
+                .filter(source -> segmentId == null || source.segmentId() == segmentId)
+                .forEach(source -> latestByName.put(source.name(), source));
+        if (latestByName.isEmpty()) {
+            throw new CommandFailedException(
+                    ExitCodes.NOT_FOUND,
+                    "nothing of %s is recoverable; see 'segment recoverable'"
+                            .formatted(HoldCommands.describeSelector(selector)));
+        }
+        for (RecoverableSegment source : latestByName.values()) {
+            checkArgument(
+                    source.deleted() || !getNewName(source).equals(source.name()),
+                    "segment '%s' still exists; name its copy with --as or --suffix",
+                    source.name());
+        }
+        return latestByName.values();
+    }
+
+    private String getNewName(RecoverableSegment source) {
+        return SegmentName.requireDecoded(Objects.requireNonNullElse(newName, source.name()) + suffix);
+    }
+
+    private Result recoverSegment(EpochstoreClient client, RecoverableSegment source) {
+        if (dryRun) {
+            return new Result(
+                    source.name(),
+                    getNewName(source),
+                    0,
+                    source.startOffset(),
+                    removedOnly ? source.getLastRemoval().endOffset() : source.length());
+        }
+        SegmentInfo copy =
+                client.getRemovals().recoverSegment(source, getNewName(source), removedOnly, copiedBytes::add);
+        return new Result(source.name(), copy.name(), copy.segmentId(), copy.startOffset(), copy.length());
+    }
+}

@@ -1,0 +1,49 @@
+package io.epochstore.client;
+
+import io.epochstore.protocol.v1.RecoverableDescription;
+import java.util.List;
+
+/**
+ * A segment with removed bytes that are in their grace period. All its bytes from {@code startOffset} to {@code length} are stored.
+ *
+ * @param held whether a hold suspends the end of the grace periods
+ * @param removals not empty, and in offset order
+ */
+public record RecoverableSegment(
+        long segmentId,
+        String name,
+        boolean deleted,
+        long startOffset,
+        long length,
+        boolean held,
+        List<Removal> removals) {
+    /**
+     * A removed range, or several that followed each other closely.
+     *
+     * @param cause "truncation", "deletion" or "retention"
+     * @param endTimeMillis the earliest end of the grace period, in milliseconds since 1970
+     */
+    public record Removal(String cause, long startOffset, long endOffset, long timeMillis, long endTimeMillis) {}
+
+    public Removal getLastRemoval() {
+        return removals.get(removals.size() - 1);
+    }
+
+    static RecoverableSegment fromMessage(RecoverableDescription segment) {
+        return new RecoverableSegment(
+                segment.getSegmentId(),
+                segment.getName(),
+                segment.getDeleted(),
+                segment.getStartOffset(),
+                segment.getLength(),
+                segment.getHeld(),
+                segment.getRemovalsList().stream()
+                        .map(removal -> new Removal(
+                                removal.getCause(),
+                                removal.getStartOffset(),
+                                removal.getEndOffset(),
+                                removal.getTimeMillis(),
+                                removal.getEndTimeMillis()))
+                        .toList());
+    }
+}

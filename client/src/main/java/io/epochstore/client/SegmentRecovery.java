@@ -1,0 +1,221 @@
+package io.epochstore.client;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.epochstore.protocol.ProtocolLimits;
+import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.ExportAttributesRequest;
+import io.epochstore.protocol.v1.ExportAttributesResponse;
+import io.epochstore.protocol.v1.ImportMetadataRequest;
+import io.epochstore.protocol.v1.ListCommitTimesRequest;
+import io.epochstore.protocol.v1.ListCommitTimesResponse;
+import io.epochstore.protocol.v1.ProtectionServiceGrpc;
+import io.epochstore.protocol.v1.ReadRecoverableRequest;
+import io.epochstore.protocol.v1.ReadRecoverableResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
+
+/**
+ * Copies a recoverable segment into a new one, with its offsets, commit times and attributes. The bytes are appended, since a chunk's
+ * checksums bind it to its segment id. One thread uses it; its methods block.
+ *
+ * <p>The creation token and the writer id depend only on the source, so a repeated recovery continues after its last append.
+ */
+final class SegmentRecovery {
+    private static final int MAX_READ_BYTES = 1 << 20;
+    /** An extent has at least one boundary, so this bounds the store requests of one read. */
+    private static final int MAX_BOUNDARIES_PER_READ = 64;
+
+    private static final int MAX_PENDING_READS = 16;
+
+    private static final UnaryMethod<ListCommitTimesRequest, ListCommitTimesResponse> LIST_TIMES =
+            UnaryMethod.ofQuery(ProtectionServiceGrpc.getListCommitTimesMethod(), ListCommitTimesResponse::getError);
+    private static final UnaryMethod<ReadRecoverableRequest, ReadRecoverableResponse> READ =
+            UnaryMethod.ofQuery(ProtectionServiceGrpc.getReadRecoverableMethod(), SegmentRecovery::findReadError);
+    private static final UnaryMethod<ExportAttributesRequest, ExportAttributesResponse> EXPORT_ATTRIBUTES =
+            UnaryMethod.ofQuery(ProtectionServiceGrpc.getExportAttributesMethod(), ExportAttributesResponse::getError);
+
+    private final EpochstoreClient client;
+    private final OwnerCalls calls;
+    private final RecoverableSegment source;
+    private final int containerId;
+    private final long endOffset;
+    private final UUID recoveryId;
+    /** The length of the copy, with the appends that are not yet acknowledged. */
+    private long copiedOffset;
+    /** The bytes from {@code copiedOffset} on that wait for the end of their append. */
+    private ByteString buffered = ByteString.EMPTY;
+
+    SegmentRecovery(EpochstoreClient client, OwnerCalls calls, RecoverableSegment source, boolean removedOnly) {
+        this.client = client;
+        this.calls = calls;
+        this.source = source;
+        containerId = Routing.getContainerOfSegment(source.segmentId());
+        endOffset = removedOnly ? source.getLastRemoval().endOffset() : source.length();
+        String identity = List.of(
+                        source.segmentId(),
+                        source.startOffset(),
+                        source.getLastRemoval().endOffset(),
+                        removedOnly)
+                .toString();
+        recoveryId = UUID.nameUUIDFromBytes(identity.getBytes(UTF_8));
+    }
+
+    SegmentInfo copySegment(String name, LongConsumer onBytesCopied) {
+        long segmentId = calls.awaitResult(
+                client.getAdmin().beginImport(name, source.startOffset(), recoveryId.getLeastSignificantBits()));
+        if (!isImportOpen(segmentId)) {
+            return requireFinished(calls.awaitResult(client.getSegmentInfo(segmentId)));
+        }
+        SegmentWriter writer = calls.awaitResult(client.openWriter(segmentId, recoveryId));
+        try {
+            copiedOffset = calls.awaitResult(client.getSegmentInfo(segmentId)).length();
+            if (copiedOffset > source.startOffset() && writer.getLastSequenceAtOpen() == 0) {
+                throw newConflict(name, "another writer has appended to it");
+            }
+            for (long offset = source.startOffset(); offset < endOffset; ) {
+                offset = copyPage(offset, writer, onBytesCopied);
+            }
+            copyAttributes(segmentId);
+            // This ends the import. The source's policy may be the mistake that is being undone.
+            SegmentInfo copy = calls.awaitResult(client.setRetention(segmentId, RetentionPolicy.KEEP_ALL));
+            calls.awaitResult(writer.closeAndRemove());
+            return copy;
+        } finally {
+            writer.abort();
+        }
+    }
+
+    private boolean isImportOpen(long segmentId) {
+        try {
+            importMetadata(ImportMetadataRequest.newBuilder().setSegmentId(segmentId));
+            return true;
+        } catch (RequestRefusedException refusal) {
+            if (refusal.getReason() != ErrorReason.SEGMENT_EXISTS) {
+                throw refusal;
+            }
+            return false;
+        }
+    }
+
+    /** A source that still exists may have grown since an earlier recovery finished. */
+    private SegmentInfo requireFinished(SegmentInfo copy) {
+        if (copy.length() < source.getLastRemoval().endOffset() || copy.startOffset() > source.startOffset()) {
+            throw newConflict(
+                    copy.name(), "it was truncated, or its retention was set before its recovery had finished");
+        }
+        return copy;
+    }
+
+    private static RequestRefusedException newConflict(String name, String cause) {
+        return new RequestRefusedException(
+                ErrorReason.SEGMENT_EXISTS, "segment '%s' is not a complete recovery: %s".formatted(name, cause));
+    }
+
+    /** Copies the appends from {@code offset} on that one listing describes, unless they are copied, and returns their end. */
+    private long copyPage(long offset, SegmentWriter writer, LongConsumer onBytesCopied) {
+        ListCommitTimesRequest request = ListCommitTimesRequest.newBuilder()
+                .setSegmentId(source.segmentId())
+                .setOffset(offset)
+                .build();
+        NavigableMap<Long, ImportMetadataRequest.CommitTime> boundaries = new TreeMap<>();
+        for (ImportMetadataRequest.CommitTime time : calls.awaitResult(
+                        calls.sendRequest(containerId, LIST_TIMES, request))
+                .getCommitTimesList()) {
+            long boundary = Math.min(time.getEndOffset(), endOffset);
+            boundaries.putIfAbsent(
+                    boundary, time.toBuilder().setEndOffset(boundary).build());
+        }
+        checkState(!boundaries.isEmpty(), "segment %s has no bytes at offset %s", source.segmentId(), offset);
+        calls.runPipelined(
+                planReads(boundaries.navigableKeySet()),
+                MAX_PENDING_READS,
+                read -> calls.sendRequest(containerId, READ, read),
+                response -> {
+                    buffered = buffered.concat(response.getData());
+                    appendBufferedBytes(boundaries.navigableKeySet(), writer);
+                    onBytesCopied.accept(response.getData().size());
+                });
+        writer.flush();
+        importMetadata(ImportMetadataRequest.newBuilder()
+                .setSegmentId(writer.getSegmentId())
+                .setStartOffset(offset)
+                .addAllCommitTimes(boundaries.values()));
+        return boundaries.lastKey();
+    }
+
+    private List<ReadRecoverableRequest> planReads(NavigableSet<Long> boundaries) {
+        List<ReadRecoverableRequest> reads = new ArrayList<>();
+        for (long offset = copiedOffset; offset < boundaries.last(); ) {
+            long limitOffset = boundaries.tailSet(offset, false).stream()
+                    .limit(MAX_BOUNDARIES_PER_READ)
+                    .reduce(offset, Math::max);
+            int length = (int) Math.min(limitOffset - offset, MAX_READ_BYTES);
+            reads.add(ReadRecoverableRequest.newBuilder()
+                    .setSegmentId(source.segmentId())
+                    .setOffset(offset)
+                    .setLength(length)
+                    .build());
+            offset += length;
+        }
+        return reads;
+    }
+
+    /** Retention truncates at the ends of appends, so each ends where an original one did, unless it would be too large. */
+    private void appendBufferedBytes(NavigableSet<Long> boundaries, SegmentWriter writer) {
+        while (!buffered.isEmpty()) {
+            int length = (int) Math.min(
+                    requireNonNull(boundaries.higher(copiedOffset)) - copiedOffset, ProtocolLimits.MAX_APPEND_BYTES);
+            if (length > buffered.size()) {
+                return;
+            }
+            writer.awaitUploadWindow();
+            if (writer.appendAt(copiedOffset, buffered.substring(0, length)).isCompletedExceptionally()) {
+                writer.flush();
+            }
+            buffered = buffered.substring(length);
+            copiedOffset += length;
+        }
+    }
+
+    private void copyAttributes(long segmentId) {
+        ExportAttributesRequest.Builder request = ExportAttributesRequest.newBuilder()
+                .setSegmentId(source.segmentId())
+                .setEndOffset(endOffset);
+        while (true) {
+            List<ImportMetadataRequest.ImportedAttribute> page = calls.awaitResult(
+                            calls.sendRequest(containerId, EXPORT_ATTRIBUTES, request.build()))
+                    .getAttributesList();
+            if (page.isEmpty()) {
+                return;
+            }
+            importMetadata(
+                    ImportMetadataRequest.newBuilder().setSegmentId(segmentId).addAllAttributes(page));
+            request.setPrevious(page.get(page.size() - 1));
+        }
+    }
+
+    private void importMetadata(ImportMetadataRequest.Builder request) {
+        calls.awaitResult(client.getAdmin().importMetadata(request.build()));
+    }
+
+    private static ErrorDetail findReadError(ReadRecoverableResponse response) {
+        var checksum = new CRC32C();
+        checksum.update(response.getData().asReadOnlyByteBuffer());
+        return response.hasError() || (int) checksum.getValue() == response.getCrc32C()
+                ? response.getError()
+                : Errors.createError(
+                        ErrorReason.CHECKSUM_MISMATCH, "a response of ReadRecoverable does not have its CRC32C");
+    }
+}

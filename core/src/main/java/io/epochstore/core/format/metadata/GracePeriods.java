@@ -1,0 +1,104 @@
+package io.epochstore.core.format.metadata;
+
+import io.epochstore.core.api.Removal;
+import io.epochstore.core.format.layout.BinaryReader;
+import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.RemovalCauses;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The removals of a segment that can still be undone, in offset order. All bytes from the start of the first one on stay stored, also
+ * those that retention has truncated since.
+ *
+ * @param retentionShortened whether the next truncation by retention starts a grace period. It would end too early if it began with
+ *     the change of the limit, since retention may be paused or suspended for longer
+ */
+public record GracePeriods(List<Removal> removals, boolean retentionShortened) {
+    public static final GracePeriods NONE = new GracePeriods(List.of(), false);
+
+    /** Removals within the same such fraction of a grace period are joined, which bounds a row under frequent truncations. */
+    private static final int INTERVALS_PER_PERIOD = 16;
+    /** Reached only while retention is paused, or after the grace period was changed. */
+    private static final int MAX_REMOVALS = 2 * INTERVALS_PER_PERIOD;
+
+    public GracePeriods {
+        removals = List.copyOf(removals);
+    }
+
+    public boolean isEmpty() {
+        return removals.isEmpty();
+    }
+
+    /** Returns the end of the last removal, or 0. */
+    public long getEndOffset() {
+        return isEmpty() ? 0 : removals.getLast().endOffset();
+    }
+
+    public GracePeriods withShortenedRetention() {
+        return new GracePeriods(removals, true);
+    }
+
+    /** Adds the next removal. A repair may replay one that is already included, which has no effect. */
+    public GracePeriods withRemoval(Removal removal) {
+        if (removal.endOffset() <= getEndOffset()) {
+            return this;
+        }
+        List<Removal> result = new ArrayList<>(removals);
+        if (!isEmpty() && (removals.size() == MAX_REMOVALS || isSameInterval(removals.getLast(), removal))) {
+            Removal last = result.removeLast();
+            result.add(new Removal(
+                    removal.cause(),
+                    last.startOffset(),
+                    removal.endOffset(),
+                    removal.timeMillis(),
+                    Math.max(last.graceMillis(), removal.graceMillis())));
+        } else {
+            result.add(removal);
+        }
+        return new GracePeriods(result, retentionShortened && removal.cause() != Removal.Cause.RETENTION);
+    }
+
+    /** Ends the grace period of the bytes below {@code offset}. */
+    public GracePeriods withoutBytesBelow(long offset) {
+        return new GracePeriods(
+                removals.stream()
+                        .filter(removal -> removal.endOffset() > offset)
+                        .map(removal -> new Removal(
+                                removal.cause(),
+                                Math.max(removal.startOffset(), offset),
+                                removal.endOffset(),
+                                removal.timeMillis(),
+                                removal.graceMillis()))
+                        .toList(),
+                retentionShortened);
+    }
+
+    private static boolean isSameInterval(Removal earlier, Removal later) {
+        long intervalMillis = Math.max(1, later.graceMillis() / INTERVALS_PER_PERIOD);
+        return earlier.timeMillis() / intervalMillis == later.timeMillis() / intervalMillis;
+    }
+
+    void writeTo(BinaryWriter writer) {
+        writer.writeBoolean(retentionShortened)
+                .writeList(
+                        removals,
+                        (removal, element) -> RemovalCauses.writeCause(removal.cause(), element)
+                                .writeVarLong(removal.startOffset())
+                                .writeVarLong(removal.endOffset())
+                                .writeVarLong(removal.timeMillis())
+                                .writeVarLong(removal.graceMillis()));
+    }
+
+    static GracePeriods readFrom(BinaryReader reader) {
+        boolean retentionShortened = reader.readBoolean();
+        return new GracePeriods(
+                reader.readList(element -> new Removal(
+                        RemovalCauses.readCause(element),
+                        element.readVarLong(),
+                        element.readVarLong(),
+                        element.readVarLong(),
+                        element.readVarLong())),
+                retentionShortened);
+    }
+}

@@ -1,0 +1,73 @@
+package io.epochstore.server.rpc;
+
+import com.google.protobuf.ByteString;
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.Removal;
+import io.epochstore.core.api.RemovalStore;
+import io.epochstore.core.api.SegmentImports;
+import io.epochstore.protocol.v1.ImportMetadataRequest;
+import io.epochstore.protocol.v1.MeasureRemovedBytesResponse;
+import io.epochstore.protocol.v1.RecoverableDescription;
+import io.epochstore.protocol.v1.UsageDescription;
+import java.util.Locale;
+
+/** Converts the results of a {@link RemovalStore} to the protocol's messages. */
+final class RemovalMessages {
+    private RemovalMessages() {}
+
+    static RecoverableDescription toDescription(RemovalStore.Recoverable segment) {
+        RecoverableDescription.Builder description = RecoverableDescription.newBuilder()
+                .setSegmentId(segment.segmentId())
+                .setName(segment.name())
+                .setDeleted(segment.deleted())
+                .setStartOffset(segment.startOffset())
+                .setLength(segment.length())
+                .setHeld(segment.held());
+        for (Removal removal : segment.removals()) {
+            description
+                    .addRemovalsBuilder()
+                    .setCause(removal.cause().name().toLowerCase(Locale.ROOT))
+                    .setStartOffset(removal.startOffset())
+                    .setEndOffset(removal.endOffset())
+                    .setTimeMillis(removal.timeMillis())
+                    .setEndTimeMillis(removal.getEndTimeMillis());
+        }
+        return description.build();
+    }
+
+    static UsageDescription toDescription(RemovalStore.Usage usage) {
+        return UsageDescription.newBuilder()
+                .setPrefix(usage.prefix())
+                .setSegmentCount(usage.segmentCount())
+                .setRetainedBytes(usage.retainedBytes())
+                .setRecoverableBytes(usage.recoverableBytes())
+                .setStoredBytes(usage.storedBytes())
+                .build();
+    }
+
+    static ImportMetadataRequest.CommitTime toMessage(SegmentImports.CommitTime time) {
+        return ImportMetadataRequest.CommitTime.newBuilder()
+                .setEndOffset(time.endOffset())
+                .setTimeMillis(time.timeMillis())
+                .build();
+    }
+
+    static ImportMetadataRequest.ImportedAttribute toMessage(Attribute attribute) {
+        return ImportMetadataRequest.ImportedAttribute.newBuilder()
+                .setNamespaceId(attribute.key().namespace())
+                .setIndex(attribute.key().index())
+                .setValue(ByteString.copyFrom(attribute.value().toByteArray()))
+                .setExpiryOffset(attribute.expiryOffset())
+                .build();
+    }
+
+    static MeasureRemovedBytesResponse toResponse(RemovalStore.RemovedBytes bytes) {
+        return MeasureRemovedBytesResponse.newBuilder()
+                .setRecoverableBytes(bytes.recoverableBytes())
+                .setUnmarkedBytes(bytes.unmarkedBytes())
+                .setUnreferencedPackBytes(bytes.unreferencedPackBytes())
+                .setGarbageBytes(bytes.garbageBytes())
+                .setPinnedBytes(bytes.pinnedBytes())
+                .build();
+    }
+}
