@@ -58,7 +58,7 @@ public final class KafkaProvider implements ExtensionProvider {
                 new TopicImageCache(catalog, environment),
                 new ErrorMapper(registry));
         var services = new KafkaConnection.Services(
-                new RequestDispatcher(context, registry), environment.scheduler(), node.appends());
+                new RequestDispatcher(context, registry), environment, node.appends());
         return new ExtensionProtocol() {
             @Override
             public ChannelHandler createHandler(ExtensionConnection connection) {

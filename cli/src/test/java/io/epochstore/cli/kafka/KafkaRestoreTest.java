@@ -1,5 +1,11 @@
 package io.epochstore.cli.kafka;
 
+import org.apache.kafka.clients.admin.Admin;
+import java.util.ArrayList;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.io.IOException;
+
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 class KafkaRestoreTest {
     /** Containers are captured at different instants, so a backup can have a commit without its records. */
     @Test
-    void groupSkipsNoRecordAfterRestoreOfCluster(@TempDir Path directory) throws Exception {
+    void groupsAndProducersContinueAfterRestoreOfCluster(@TempDir Path directory) throws Exception {
         try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
             LocalCluster processes = cluster.processes();
             String address = processes.getNodeAddresses().getFirst();
@@ -34,8 +40,10 @@ class KafkaRestoreTest {
             clients.produceRecords(partitions, 10);
             clients.commitOffset("group", partitions.get(0), 4);
             clients.commitOffset("group", partitions.get(1), 15);
+            TopicPartition idempotent = clients.createTopic("idempotent", 1, Map.of()).getFirst();
             StoreUri store = StoreUri.parse(processes.getStoreUri());
             String repository = "--repository=" + store.appendPrefix("backups/");
+            assertThat(produceBatches(clients, idempotent, 0)).containsExactly("0");
             runCommand("backup", "create", repository, "--store=" + store, "--server=" + address);
 
             processes.killNodes();
@@ -44,6 +52,8 @@ class KafkaRestoreTest {
             processes.setNodeStoreUri(store.appendPrefix("restored/").toString());
             processes.startNodes();
 
+            assertThat(produceBatches(clients, idempotent, 5, 5)).containsExactly("NOT_ENOUGH_REPLICAS", "1");
+            assertThat(produceBatches(clients, idempotent, 9, 9)).containsOnly("OUT_OF_ORDER_SEQUENCE_NUMBER");
             Map<TopicPartition, Long> expected = Map.of(partitions.get(0), 4L, partitions.get(1), 10L);
             assertThat(clients.readCommittedOffsets("group")).isEqualTo(expected);
             clients.produceRecords(partitions, 10);
@@ -66,6 +76,50 @@ class KafkaRestoreTest {
             }
             assertThat(clients.readCommittedOffsets("group").values()).containsExactly(20L, 20L);
         }
+    }
+
+    @Test
+    void restoreOfSegmentsBringsBackDeletedTopicAndGroup(@TempDir Path directory) throws Exception {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
+            String address = cluster.processes().getNodeAddresses().getFirst();
+            String server = "--server=" + address;
+            var clients = new KafkaClients(address);
+            List<TopicPartition> partitions = clients.createTopic("deleted", 2, Map.of("max.message.bytes", "5000"));
+            String topic = partitions.getFirst().topic();
+            clients.produceRecords(partitions, 3);
+            clients.commitOffset("group", partitions.getLast(), 2);
+            List<String> names = cluster.client().listSegments("kafka/").map(segment -> segment.name()).toList();
+            StoreUri store = StoreUri.parse(cluster.processes().getStoreUri());
+            String repository = "--repository=" + store.appendPrefix("backups/");
+            runCommand("backup", "create", repository, "--store=" + store, server);
+
+            try (Admin admin = clients.createAdmin()) {
+                admin.deleteTopics(List.of(topic)).all().get();
+                admin.deleteConsumerGroups(List.of("group")).all().get();
+                runCommand("restore", repository, server, "--segment=" + names.getFirst());
+                assertThat(admin.listTopics().names().get()).isEmpty();
+                runCommand("restore", repository, server, "--segment=" + names.getLast(), "--segment=kafka-internal/groups/group");
+                assertThat(admin.listTopics().names().get()).containsExactly(topic);
+                var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+                assertThat(admin.describeConfigs(List.of(resource)).all().get().get(resource).get("max.message.bytes").value()).isEqualTo("5000");
+            }
+            clients.produceRecords(partitions, 1);
+            try (var consumer = clients.createConsumer(partitions, Map.of())) {
+                assertThat(pollRecords(consumer, 8)).extracting(ConsumerRecord::offset).containsExactlyInAnyOrder(0L, 1L, 2L, 3L, 0L, 1L, 2L, 3L);
+            }
+            assertThat(clients.readCommittedOffsets("group")).isEqualTo(Map.of(partitions.getLast(), 2L));
+        }
+    }
+
+    /** Sends one batch of one producer for each sequence, on one connection, and returns the results. */
+    private static List<String> produceBatches(KafkaClients clients, TopicPartition partition, int... sequences) throws IOException {
+        List<String> results = new ArrayList<>();
+        try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
+            for (int sequence : sequences) {
+                results.add(connection.produceBatch(partition, RawKafkaConnection.createBatch(1, 0, sequence, "value")));
+            }
+        }
+        return results;
     }
 
     private static void runCommand(String... arguments) {

@@ -1,5 +1,12 @@
 package io.epochstore.cli.kafka;
 
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import java.util.stream.Stream;
+
 import static io.epochstore.cli.kafka.KafkaClients.createRecord;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -23,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import io.epochstore.client.SegmentSelector;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -174,6 +182,51 @@ class KafkaSecurityTest {
         }
         assertThat(operator.readCommittedOffsets(otherGroup)).isEqualTo(Map.of(granted, 5L));
         assertThat(operator.readCommittedOffsets(ownGroup)).isEqualTo(Map.of(granted, 0L, secret, 6L));
+    }
+
+    @Test
+    void heldTopicStaysUsableAndChangesAreAudited() throws Exception {
+        List<TopicPartition> partitions = operator.createTopic("held", 8, Map.of());
+        String topic = partitions.getFirst().topic();
+        var config = new ClientConfig(cluster.getNodeAddresses())
+                .setCredentials(ClientCredentials.ofCertificate(credentials.getAuthorityFile(), credentials.issueIdentity("admin")));
+        try (EpochstoreClient client = EpochstoreClient.connect(config);
+                Admin admin = operator.createAdmin()) {
+            List<SegmentSelector> selectors = List.of(SegmentSelector.ofName(client.listSegments("kafka/" + topic + "/").findFirst().orElseThrow().name()));
+            client.getRules().setHold("case", selectors, "reason").join();
+            assertThatThrownBy(admin.deleteTopics(List.of(topic)).all()::get).hasCauseInstanceOf(PolicyViolationException.class);
+            operator.produceRecords(partitions, 1);
+            client.getRules().releaseHold("case", selectors).join();
+
+            operator.commitOffset("audited", partitions.getFirst(), 1);
+            admin.deleteConsumerGroupOffsets("audited", Set.of(partitions.getFirst())).all().get();
+            admin.deleteConsumerGroups(List.of("audited")).all().get();
+            admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(9))).all().get();
+            admin.incrementalAlterConfigs(Map.of(
+                            new ConfigResource(ConfigResource.Type.TOPIC, topic),
+                            List.of(new AlterConfigOp(new ConfigEntry("retention.ms", "1234"), AlterConfigOp.OpType.SET))))
+                    .all()
+                    .get();
+            admin.deleteTopics(List.of(topic)).all().get();
+        }
+
+        var log = new StringBuilder();
+        try (Stream<Path> files = Files.list(cluster.getLogDirectory())) {
+            for (Path file : files.toList()) {
+                log.append(Files.readString(file));
+            }
+        }
+        for (String line : List.of(
+                "CreateTopics request=.*" + topic,
+                "CreatePartitions request=.*count=9",
+                "IncrementalAlterConfigs request=.*retention.ms.*1234",
+                "DeleteTopics request=.*" + topic,
+                "DeleteTopics result=FAILED .*legal hold",
+                "DeleteTopics result=OK",
+                "OffsetDelete request=.*audited",
+                "DeleteGroups request=.*audited")) {
+            assertThat(log).containsPattern("AuditLog .*principal=\"operator\" .*method=Kafka/" + line);
+        }
     }
 
     /** A node would act on a changed entry with its own rights, for example by deleting the topic. */

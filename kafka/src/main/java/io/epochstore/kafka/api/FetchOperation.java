@@ -1,5 +1,11 @@
 package io.epochstore.kafka.api;
 
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.OptionalLong;
+import io.epochstore.kafka.partition.ReadAhead;
+import io.epochstore.core.format.layout.BucketRecord.State;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -59,6 +65,9 @@ final class FetchOperation {
         Partition.@Nullable State state;
         int maxBytes;
 
+        /** The position after the records of the response, if it has any. */
+        OptionalLong nextPosition = OptionalLong.empty();
+
         @Nullable
         CompletableFuture<Partition.State> load;
 
@@ -70,6 +79,18 @@ final class FetchOperation {
             this.query = query;
             this.partition = partition;
             this.answer = answer;
+        }
+
+        int getResponseBytes() {
+            return answer.records().sizeInBytes();
+        }
+
+        Optional<ReadAhead.Backlog> findBacklog() {
+            OptionalLong position = nextPosition.isPresent() ? nextPosition : partition.findCachedPosition(query.fetchOffset());
+            return state == null || answer.errorCode() != 0 || position.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new ReadAhead.Backlog(
+                            partition, state, position.getAsLong(), Math.max(getResponseBytes(), Math.min(query.partitionMaxBytes(), MAX_RESPONSE_BYTES))));
         }
 
         /** Returns an upper bound on the size of the records from the fetch offset on. */
@@ -102,6 +123,7 @@ final class FetchOperation {
         waitForRecords(waitDeadline);
         if (!request.getDisconnection().isDone()) {
             readRecords();
+            planReadAhead();
         }
         return response;
     }
@@ -244,18 +266,28 @@ final class FetchOperation {
         context.mapInParallel(request, selected, item -> {
             try {
                 PartitionReader reader = context.openReader(request, item.partition, deadline);
-                ByteBuf batches = reader.readBatches(
+                PartitionReader.Batches batches = reader.readBatches(
                         requireNonNull(item.state),
                         item.query.fetchOffset(),
                         item.maxBytes,
                         item.equals(selected.getFirst()));
-                request.addReleaseAction(() -> reader.memory().releaseBuffer(batches));
+                request.addReleaseAction(() -> request.getSession().deliveries().releaseBuffer(batches.bytes()));
+                item.nextPosition = OptionalLong.of(batches.endPosition());
                 return item.answer.setRecords(
-                        MemoryRecords.readableRecords(batches.nioBuffer().slice()));
+                        MemoryRecords.readableRecords(batches.bytes().nioBuffer().slice()));
             } catch (RuntimeException failure) {
                 return setError(item.topicName, item.answer, failure);
             }
         });
+    }
+
+    /** A consumer moves the partitions that have returned records to the end of its next request. */
+    private void planReadAhead() {
+        List<ReadAhead.Backlog> backlogs = items.stream()
+                .sorted(Comparator.comparing(item -> item.getResponseBytes() > 0))
+                .flatMap(item -> item.findBacklog().stream())
+                .toList();
+        request.getSession().readAhead().planReads(backlogs, items.stream().mapToLong(Item::getResponseBytes).sum());
     }
 
     @CanIgnoreReturnValue

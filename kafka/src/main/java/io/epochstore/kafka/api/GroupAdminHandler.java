@@ -127,7 +127,7 @@ record GroupAdminHandler(BrokerContext context, Request request, GroupAccess acc
                         body.groupsNames(),
                         Permission.ADMINISTER,
                         groupId -> {
-                            access.await(context.groups().submitOperation(groupId, Group::delete));
+                            request.runAudited(groupId, () -> access.await(context.groups().submitOperation(groupId, Group::delete)));
                             return new DeletableGroupResult().setGroupId(groupId);
                         },
                         (groupId, error) -> new DeletableGroupResult()
@@ -141,7 +141,7 @@ record GroupAdminHandler(BrokerContext context, Request request, GroupAccess acc
         return mapGroups(
                         List.of(body.groupId()),
                         Permission.ADMINISTER,
-                        _ -> deleteOffsets(body),
+                        _ -> request.runAudited(body, () -> deleteOffsets(body)),
                         (_, error) -> new OffsetDeleteResponseData()
                                 .setErrorCode(error.error().code()))
                 .getFirst();

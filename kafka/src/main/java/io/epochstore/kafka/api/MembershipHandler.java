@@ -155,6 +155,7 @@ record MembershipHandler(BrokerContext context, Request request, GroupAccess acc
     }
 
     /** Other members decide how long the step waits, so its heap moves from the budget for calls to that of the groups. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is returned.
     private <T> CompletableFuture<T> startRebalanceStep(String groupId, Function<Group, CompletableFuture<T>> step) {
         CompletableFuture<T> result = access.await(context.groups().submitAction(groupId, step));
         request.releaseHeap();

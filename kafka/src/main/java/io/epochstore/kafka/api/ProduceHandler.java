@@ -1,5 +1,9 @@
 package io.epochstore.kafka.api;
 
+import io.netty.buffer.ByteBuf;
+import io.epochstore.kafka.partition.ProducerRetries;
+import io.epochstore.kafka.partition.UnprovedSequenceException;
+
 import io.epochstore.kafka.batch.BatchValidator;
 import io.epochstore.kafka.batch.BatchView;
 import io.epochstore.kafka.partition.AppendReceipt;
@@ -85,6 +89,25 @@ record ProduceHandler(BrokerContext context) {
             TopicResolver resolver,
             String topicName,
             PartitionProduceData data) {
+        ByteBuf records = request.getRecordBytes(data.records());
+        var header = new BatchView(records, records.readerIndex());
+        if (records.readableBytes() < BatchView.HEADER_BYTES || header.getProducerId() == BatchView.NO_PRODUCER_ID) {
+            return submitBatch(request, body, resolver, topicName, data, /* isOldest= */ false);
+        }
+        ProducerRetries retries = request.getSession().producerRetries();
+        var key = new ProducerRetries.Key(topicName, data.index(), header.getProducerId(), header.getProducerEpoch());
+        int sequence = header.getBaseSequence();
+        CompletableFuture<AppendReceipt> result = submitBatch(request, body, resolver, topicName, data, retries.recordArrival(key, sequence));
+        Futures.addCallback(result, _ -> retries.recordSuccess(key), failure -> {
+            if (failure instanceof UnprovedSequenceException) {
+                retries.recordRefusal(key, sequence);
+            }
+        });
+        return result;
+    }
+
+    private CompletableFuture<AppendReceipt> submitBatch(
+            Request request, ProduceRequestData body, TopicResolver resolver, String topicName, PartitionProduceData data, boolean isOldest) {
         try {
             if (body.transactionalId() != null) {
                 throw CoordinatorHandler.newTransactionRefusal();
@@ -103,7 +126,7 @@ record ProduceHandler(BrokerContext context) {
                     request.getSession().requests());
             context.environment().scheduler().yieldThread();
             request.retainFrame();
-            return partition.getWriter().appendBatch(batch, request::releaseFrame);
+            return partition.getWriter().appendBatch(batch, isOldest, request::releaseFrame);
         } catch (RuntimeException failure) {
             return CompletableFuture.failedFuture(failure);
         }

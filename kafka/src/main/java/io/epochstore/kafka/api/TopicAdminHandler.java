@@ -60,6 +60,8 @@ record TopicAdminHandler(BrokerContext context) {
                     request,
                     Permission.WRITE,
                     query.name(),
+                    query,
+                    body.validateOnly(),
                     () -> createTopic(query, body.validateOnly(), deadline, result));
             return result.setErrorCode(error.error().code()).setErrorMessage(error.message());
         }));
@@ -75,6 +77,8 @@ record TopicAdminHandler(BrokerContext context) {
                     request,
                     Permission.ADMINISTER,
                     name,
+                    name,
+                    /* validateOnly= */ false,
                     () -> context.catalog().deleteTopic(name, deadline));
             return new DeleteTopicsResponseData.DeletableTopicResult()
                     .setName(name)
@@ -93,6 +97,8 @@ record TopicAdminHandler(BrokerContext context) {
                     request,
                     Permission.ADMINISTER,
                     query.name(),
+                    query,
+                    body.validateOnly(),
                     () -> addPartitions(query, body.validateOnly(), deadline));
             return new CreatePartitionsResponseData.CreatePartitionsTopicResult()
                     .setName(query.name())
@@ -111,6 +117,8 @@ record TopicAdminHandler(BrokerContext context) {
                                     request,
                                     Permission.ADMINISTER,
                                     query.resourceName(),
+                                    query,
+                                    body.validateOnly(),
                                     () -> changeConfig(query, body.validateOnly(), deadline))
                             : new ApiError(Errors.INVALID_REQUEST, "only topics have settings");
                     return new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
@@ -215,11 +223,13 @@ record TopicAdminHandler(BrokerContext context) {
         });
     }
 
-    private ApiError runChange(Request request, Permission permission, String name, Runnable change) {
-        return runAction(request, permission, name, () -> {
+    /** {@code item} is the part of the request that the audit log states. */
+    private ApiError runChange(Request request, Permission permission, String name, Object item, boolean validateOnly, Runnable change) {
+        return runAction(request, permission, name, validateOnly ? change : () -> request.runAudited(item, () -> {
             change.run();
             context.topics().invalidateTopic(name);
-        });
+            return name;
+        }));
     }
 
     private ApiError runAction(Request request, Permission permission, String name, Runnable action) {

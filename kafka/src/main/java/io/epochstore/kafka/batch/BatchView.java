@@ -90,6 +90,10 @@ public record BatchView(ByteBuf buffer, int index) {
         return buffer.getUnsignedShort(index + ATTRIBUTES_POSITION);
     }
 
+    boolean isCompressed() {
+        return (getAttributes() & COMPRESSION_MASK) != 0;
+    }
+
     long getBaseTimestamp() {
         return buffer.getLong(index + BASE_TIMESTAMP_POSITION);
     }

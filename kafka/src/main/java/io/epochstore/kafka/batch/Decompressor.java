@@ -69,6 +69,15 @@ final class Decompressor implements AutoCloseable {
         }
     }
 
+    /** Skips up to {@code count} bytes if that needs no decompression, and returns their number. */
+    int skipUncompressedBytes(int count) {
+        try {
+            return batch.isCompressed() || input == null ? 0 : (int) input.skip(count);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
     @Override
     public void close() {
         try {

@@ -12,12 +12,16 @@ public final class RecordScanner implements AutoCloseable {
     public static final int MAX_DECOMPRESSED_BYTES = 64 << 20;
 
     private static final int BUFFER_BYTES = 8 << 10;
+
+    /** Holds the fields between two values, so that large uncompressed values are not copied. */
+    private static final int SKIPPING_BUFFER_BYTES = 64;
+
     private static final int MAX_VARINT_BYTES = 5;
     private static final int MAX_VARLONG_BYTES = 10;
 
     private final BatchView batch;
     private final Decompressor decompressor;
-    private final byte[] buffer = new byte[BUFFER_BYTES];
+    private final byte[] buffer;
     private int bufferIndex;
     private int bufferLength;
 
@@ -29,6 +33,8 @@ public final class RecordScanner implements AutoCloseable {
     public RecordScanner(BatchView batch, ChargedMemory memory) {
         this.batch = batch;
         this.decompressor = new Decompressor(batch, memory);
+        boolean skipsValues = !batch.isCompressed() && batch.getSizeBytes() / batch.getRecordCount() >= 4 * SKIPPING_BUFFER_BYTES;
+        this.buffer = new byte[skipsValues ? SKIPPING_BUFFER_BYTES : BUFFER_BYTES];
     }
 
     /** Reads the next record, and returns the timestamp that its producer gave it. */
@@ -68,6 +74,9 @@ public final class RecordScanner implements AutoCloseable {
         check(remainingBytes >= (nullable ? -1 : 0), "a field has a negative length");
         while (remainingBytes > bufferLength - bufferIndex) {
             remainingBytes -= bufferLength - bufferIndex;
+            int skippedBytes = decompressor.skipUncompressedBytes(remainingBytes - 1);
+            bufferPosition += skippedBytes;
+            remainingBytes -= skippedBytes;
             check(fillBuffer(), "it is truncated");
         }
         bufferIndex += Math.max(0, remainingBytes);

@@ -83,7 +83,7 @@ public final class Group {
     private final GroupCoordinatorShard shard;
 
     /** The results that an unloading fails. */
-    private final Set<CompletableFuture<?>> pendingResults = new LinkedHashSet<>();
+    private final Set<CompletableFuture<?>> pendingResults = Sets.newIdentityHashSet();
 
     /** The sizes of the members' latest join requests, of which records hold only a part. */
     private final Map<String, Long> joinBytesByMember = new HashMap<>();
@@ -100,12 +100,12 @@ public final class Group {
         this.container = container;
         this.log = log;
         this.registry = registry;
-        this.timer = new GroupTimer(registry.getExecutor(), this::executeInBackground);
+        this.timer = new GroupTimer(registry.getExecutor(), this::executeTimeout);
         this.shard = ShardFactory.createShard(
                 registry.getEnvironment(),
                 timer,
                 new GroupTasks(
-                        registry.getEnvironment().scheduler(), registry.getExecutor(), this::executeInBackground));
+                        registry.getEnvironment().scheduler(), registry.getExecutor(), this::executeTimeout));
         log.getRecords().listRecords().forEach(this::replayRecord);
         shard.onLoaded(topics);
     }
@@ -199,6 +199,10 @@ public final class Group {
         return log.getRecords().listOffsets();
     }
 
+    void executeInBackground(Operation<Void> operation) {
+        var _ = execute(Consistency.LOCAL, operation);
+    }
+
     /** Returns empty if the group does not exist. */
     Optional<ListedGroup> findListing() {
         return shard.listGroups(List.of(), List.of(), SnapshotRegistry.LATEST_EPOCH).stream()
@@ -276,8 +280,8 @@ public final class Group {
         return trackResult(response);
     }
 
-    private void executeInBackground(CoordinatorTimer.TimeoutOperation<CoordinatorRecord> operation) {
-        var _ = execute(Consistency.LOCAL, _ -> operation.generateRecords());
+    private void executeTimeout(CoordinatorTimer.TimeoutOperation<CoordinatorRecord> operation) {
+        executeInBackground(_ -> operation.generateRecords());
     }
 
     private void applyResult(CoordinatorResult<?, CoordinatorRecord> result) {

@@ -107,6 +107,7 @@ final class GroupLog {
     }
 
     /** Stores {@code changes} atomically. The caller has applied them to {@link #getRecords}. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is the last append.
     void appendRecords(List<CoordinatorRecord> changes, GroupHeader.Summary summary) {
         byte[] changeBytes = GroupRecords.encodeRecords(changes);
         long position = endPosition;

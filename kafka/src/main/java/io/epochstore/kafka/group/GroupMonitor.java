@@ -203,9 +203,7 @@ public final class GroupMonitor implements AutoCloseable {
                 .map(lastCommit -> new GroupCoordinatorShard.DeletedTopic(lastCommit.getKey(), entry.name()))
                 .toList();
         if (!deletedTopics.isEmpty()) {
-            var _ = groups.getExecutor()
-                    .submit(() ->
-                            group.execute(Group.Consistency.LOCAL, shard -> shard.onTopicsDeleted(deletedTopics)));
+            groups.getExecutor().execute(() -> group.executeInBackground(shard -> shard.onTopicsDeleted(deletedTopics)));
         }
     }
 

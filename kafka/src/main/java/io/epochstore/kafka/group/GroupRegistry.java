@@ -82,11 +82,13 @@ public final class GroupRegistry {
     }
 
     /** Loads the group, and runs {@code action} on the executor. Actions run in the order of the calls. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed.
     public <T> CompletableFuture<T> submitAction(String groupId, Function<Group, T> action) {
         return executor.submit(() -> requestGroup(groupId).thenApply(action)).thenCompose(result -> result);
     }
 
     /** Like {@link #submitAction}, but also waits for the future that {@code operation} returns. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed.
     public <T> CompletableFuture<T> submitOperation(String groupId, Function<Group, CompletableFuture<T>> operation) {
         return submitAction(groupId, operation).thenCompose(result -> result);
     }

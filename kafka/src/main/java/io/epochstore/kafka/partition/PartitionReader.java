@@ -1,5 +1,9 @@
 package io.epochstore.kafka.partition;
 
+import io.epochstore.core.api.Limits;
+import java.util.List;
+import com.google.common.collect.Lists;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.AttributeScan;
@@ -28,23 +32,35 @@ import org.apache.kafka.common.errors.TimeoutException;
 /**
  * The reads of one request in one partition. Methods block until the deadline, and then throw {@link TimeoutException}. They also
  * throw {@link ContainerException} and {@link ApiException}. Not thread-safe.
- *
- * @param memory for the bytes that it reads
  */
-public record PartitionReader(
-        Partition partition, String tenant, ChargedMemory memory, Scheduler scheduler, Deadline deadline) {
+public final class PartitionReader {
+    private final Partition partition;
+    private final ChargedMemory memory;
+    private final ReadAhead readAhead;
+    private final RangeReader container;
+
     /** A record's offset with its timestamp. */
     public record TimestampedOffset(long offset, long timestamp) {}
 
     private record Location(long position, long baseOffset, int sizeBytes) {}
 
+    /** The bytes that it reads are charged to {@code memory}. */
+    public PartitionReader(Partition partition, String tenant, ChargedMemory memory, ReadAhead readAhead, Scheduler scheduler, Deadline deadline) {
+        this.partition = partition;
+        this.memory = memory;
+        this.readAhead = readAhead;
+        this.container = new RangeReader(partition, tenant, scheduler, deadline);
+    }
+
+    /** Whole batches, whose buffer the caller releases to the reader's memory, and the position that follows them. */
+    public record Batches(ByteBuf bytes, long endPosition) {}
+
     /**
-     * Returns whole batches from the one that contains {@code offset}, which is below the end of {@code state}. The caller
-     * releases the buffer to {@link #memory}.
+     * Returns whole batches from the one that contains {@code offset}, which is below the end of {@code state}.
      *
      * @param mayExceedLimit whether to return a first batch that is larger than {@code maxBytes}, instead of none
      */
-    public ByteBuf readBatches(Partition.State state, long offset, int maxBytes, boolean mayExceedLimit) {
+    public Batches readBatches(Partition.State state, long offset, int maxBytes, boolean mayExceedLimit) {
         long position = partition.findCachedPosition(offset).orElseGet(() -> locateOffset(state, offset));
         long remainingBytes = state.tail().endPosition() - position;
         try {
@@ -56,23 +72,23 @@ public record PartitionReader(
                 batches = readRange(state, position, firstSizeBytes);
                 trimToWholeBatches(batches, position, offset);
             }
-            return batches;
+            return new Batches(batches, position + batches.readableBytes());
         } catch (ContainerException failure) {
             throw failure.getCode() == ErrorCode.OFFSET_TRUNCATED ? newTruncated(offset) : failure;
         }
     }
 
     public long findEndOffset() {
-        return getProvedEndOffset(await(partition.readState()));
+        return getProvedEndOffset(container.await(partition.readState()));
     }
 
     /** Returns the offset of the first retained record, or the end offset if there is none. */
     public long findStartOffset() {
-        return retryAfterTruncation(await(partition.readState()), state -> {
+        return retryAfterTruncation(container.await(partition.readState()), state -> {
             if (state.startPosition() == 0) {
                 return 0L;
             }
-            return findBatch(state, state.startPosition(), BatchView.HEADER_BYTES, _ -> true)
+            return findBatch(state, state.startPosition(), state.tail().endPosition(), 0, _ -> true)
                     .map(Location::baseOffset)
                     .orElseGet(() -> getProvedEndOffset(state));
         });
@@ -81,14 +97,10 @@ public record PartitionReader(
     /** Returns the first retained record whose timestamp is at least {@code timestamp}, which is not negative. */
     public Optional<TimestampedOffset> findOffsetByTime(long timestamp) {
         return retryAfterTruncation(
-                await(partition.readState()),
+                container.await(partition.readState()),
                 state -> timestamp > state.tail().maxTimestamp()
                         ? Optional.empty()
-                        : searchFromIndex(
-                                        state,
-                                        PartitionTail.TIME_NAMESPACE,
-                                        timestamp - 1,
-                                        batch -> batch.getMaxTimestamp() >= timestamp)
+                        : findBatchByTime(state, timestamp)
                                 .map(location -> findRecordByTime(state, location, timestamp)));
     }
 
@@ -97,18 +109,58 @@ public record PartitionReader(
         return state.tail().endOffset();
     }
 
-    private <T> T await(CompletableFuture<T> future) {
-        if (!scheduler.awaitCompletion(future, Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS)))) {
-            throw new TimeoutException("a read of segment " + partition.getSegmentName() + " timed out");
+    private Optional<Location> findBatchByTime(Partition.State state, long timestamp) {
+        long indexPosition = state.tail().timeIndex().startPosition();
+        Optional<Location> beforeIndex = state.startPosition() < indexPosition
+                ? searchFromIndex(state, PartitionTail.FORMAT_6_TIME_NAMESPACE, timestamp - 1, indexPosition, batch -> batch.getMaxTimestamp() >= timestamp)
+                : Optional.empty();
+        return beforeIndex.or(() -> searchBuckets(
+                state, TimeIndex.LEVEL_COUNT - 1, Math.max(state.startPosition(), indexPosition), state.tail().endPosition(), timestamp));
+    }
+
+    /**
+     * Searches the batches that start between two positions, through their buckets of {@code level}. Only a bucket that retention has
+     * partly removed can have a timestamp that none of its batches has, so at most two of a level are searched.
+     */
+    private Optional<Location> searchBuckets(Partition.State state, int level, long startPosition, long endPosition, long timestamp) {
+        if (level < 0) {
+            return findBatch(state, startPosition, endPosition, endPosition - startPosition, batch -> batch.getMaxTimestamp() >= timestamp);
         }
-        return Futures.getCompleted(future);
+        TimeIndex.Bucket open = state.tail().timeIndex().getOpenBucket(level);
+        long number = TimeIndex.getBucketNumber(level, startPosition);
+        long lastNumber = Math.min(open.number(), TimeIndex.getBucketNumber(level, endPosition - 1));
+        while (number <= lastNumber && startPosition < endPosition) {
+            long lastClosedNumber = Math.min(lastNumber, open.number() - 1);
+            List<TimeIndex.Bucket> buckets = number > lastClosedNumber
+                    ? List.of(open)
+                    : Lists.transform(
+                            container.await(partition.getContainer().scanAttributes(
+                                            state.segmentId(), TimeIndex.getEntryRange(level, number, lastClosedNumber), Limits.MAX_ATTRIBUTE_PAGE_SIZE))
+                                    .attributes(),
+                            TimeIndex.Bucket::decode);
+            for (TimeIndex.Bucket bucket : buckets) {
+                Optional<Location> found = bucket.maxTimestamp() < timestamp
+                        ? Optional.empty()
+                        : searchBuckets(
+                                state,
+                                level - 1,
+                                Math.max(startPosition, level == 0 ? bucket.firstPosition() : TimeIndex.getBucketEnd(level, bucket.number() - 1)),
+                                Math.min(endPosition, TimeIndex.getBucketEnd(level, bucket.number())),
+                                timestamp);
+                if (found.isPresent()) {
+                    return found;
+                }
+            }
+            number = buckets.size() == Limits.MAX_ATTRIBUTE_PAGE_SIZE ? buckets.getLast().number() + 1 : Math.max(number, lastClosedNumber) + 1;
+        }
+        return Optional.empty();
     }
 
     private long locateOffset(Partition.State knownState, long offset) {
         return retryAfterTruncation(
                 knownState,
                 state -> searchFromIndex(
-                                state, PartitionTail.OFFSET_NAMESPACE, offset, batch -> batch.getEndOffset() > offset)
+                                state, PartitionTail.OFFSET_NAMESPACE, offset, state.tail().endPosition(), batch -> batch.getEndOffset() > offset)
                         .filter(location -> location.baseOffset() <= offset)
                         .orElseThrow(() -> newTruncated(offset))
                         .position());
@@ -116,7 +168,7 @@ public record PartitionReader(
 
     /** Retention can pass the position at which a search starts, although not its result. */
     private <T> T retryAfterTruncation(Partition.State firstState, Function<Partition.State, T> search) {
-        for (Partition.State state = firstState; ; state = await(partition.readState())) {
+        for (Partition.State state = firstState; ; state = container.await(partition.readState())) {
             try {
                 return search.apply(state);
             } catch (ContainerException failure) {
@@ -129,22 +181,22 @@ public record PartitionReader(
 
     /** Searches from the floor of {@code index}. Index entries expire with their batches, so without one it starts at the first batch. */
     private Optional<Location> searchFromIndex(
-            Partition.State state, long namespace, long index, Predicate<BatchView> isMatch) {
-        AttributeScan scan = await(
+            Partition.State state, long namespace, long index, long endPosition, Predicate<BatchView> isMatch) {
+        AttributeScan scan = container.await(
                 partition.getContainer().scanAttributes(state.segmentId(), AttributeRange.upTo(namespace, index), 1));
         long position = Math.max(
                 scan.segment().startOffset(),
                 scan.findFirstValue().map(entry -> entry.getLong(0)).orElse(0L));
-        return findBatch(state, position, PartitionTail.INDEX_INTERVAL_BYTES + BatchView.HEADER_BYTES, isMatch);
+        return findBatch(state, position, endPosition, PartitionTail.INDEX_INTERVAL_BYTES, isMatch);
     }
 
-    /** Returns the first batch from {@code startPosition} on whose header matches. It reads {@code windowBytes} at a time. */
+    /** Returns the first batch that starts between two positions and whose header matches. It reads {@code windowBytes} and a header at a time. */
     private Optional<Location> findBatch(
-            Partition.State state, long startPosition, int windowBytes, Predicate<BatchView> isMatch) {
+            Partition.State state, long startPosition, long endPosition, long windowBytes, Predicate<BatchView> isMatch) {
         long position = startPosition;
-        while (position < state.tail().endPosition()) {
+        while (position < endPosition) {
             ByteBuf window = readRange(
-                    state, position, Math.min(windowBytes, state.tail().endPosition() - position));
+                    state, position, Math.min(windowBytes + BatchView.HEADER_BYTES, state.tail().endPosition() - position));
             try {
                 int index = 0;
                 do {
@@ -186,7 +238,7 @@ public record PartitionReader(
         try {
             BatchView first = requireHeader(batches, 0, position);
             if (offset < first.getBaseOffset() || offset >= first.getEndOffset()) {
-                throw newCorruption(position);
+                throw container.newCorruption(position);
             }
             int length = 0;
             long endOffset = first.getBaseOffset();
@@ -211,23 +263,16 @@ public record PartitionReader(
     private BatchView requireHeader(ByteBuf bytes, int index, long bufferPosition) {
         var batch = new BatchView(bytes, index);
         if (index + BatchView.HEADER_BYTES > bytes.writerIndex() || !batch.isWellFormed()) {
-            throw newCorruption(bufferPosition + index);
+            throw container.newCorruption(bufferPosition + index);
         }
         return batch;
     }
 
-    /** The range is durable, so the read needs no proof of ownership. */
     private ByteBuf readRange(Partition.State state, long position, long length) {
         ByteBuf target = memory.allocateBuffer(Math.toIntExact(length));
-        Container container = partition.getContainer().withTenant(tenant);
-        try (RangeRead read =
-                await(container.openUnconfirmedRead(state.segmentId(), position, length), RangeRead::close)) {
-            while (target.isWritable()) {
-                ByteBuf part = await(read.readNext(), late -> late.ifPresent(ByteBuf::release))
-                        .orElseThrow(() -> newCorruption(position));
-                target.writeBytes(part, part.readerIndex(), part.readableBytes());
-                part.release();
-            }
+        try {
+            readAhead.copyBytes(state.segmentId(), position, target, container.deadline());
+            container.fillBuffer(state.segmentId(), position + target.writerIndex(), target);
             return target;
         } catch (RuntimeException failure) {
             memory.releaseBuffer(target);
@@ -235,22 +280,7 @@ public record PartitionReader(
         }
     }
 
-    private <T> T await(CompletableFuture<T> future, Consumer<T> releaseLateResult) {
-        try {
-            return await(future);
-        } catch (TimeoutException timeout) {
-            var _ = future.thenAccept(releaseLateResult);
-            throw timeout;
-        }
-    }
-
     private static OffsetOutOfRangeException newTruncated(long offset) {
         return new OffsetOutOfRangeException("offset " + offset + " is not retained");
-    }
-
-    private CorruptRecordException newCorruption(long position) {
-        return new CorruptRecordException(
-                "segment %s has no valid batch at %d; it was changed by another API or a repair"
-                        .formatted(partition.getSegmentName(), position));
     }
 }

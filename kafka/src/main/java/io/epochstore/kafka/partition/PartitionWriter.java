@@ -53,14 +53,16 @@ public final class PartitionWriter {
 
     private static final class PendingBatch {
         final BatchView batch;
+        final boolean isOldest;
         final Runnable releaseBatch;
         final CompletableFuture<AppendReceipt> result = new CompletableFuture<>();
 
         @Nullable
         ActiveProducer producer;
 
-        PendingBatch(BatchView batch, Runnable releaseBatch) {
+        PendingBatch(BatchView batch, boolean isOldest, Runnable releaseBatch) {
             this.batch = batch;
+            this.isOldest = isOldest;
             this.releaseBatch = releaseBatch;
         }
     }
@@ -107,10 +109,11 @@ public final class PartitionWriter {
      * Stores a valid batch, unless it is a retry. The result succeeds when the batch or its original is durable. If the caller
      * completes it first, a batch that is still queued is dropped.
      *
+     * @param isOldest the result of {@link ProducerRetries#recordArrival}
      * @param releaseBatch runs once, when the batch's buffer has passed to the container or is no longer needed
      */
-    public CompletableFuture<AppendReceipt> appendBatch(BatchView batch, Runnable releaseBatch) {
-        var pending = new PendingBatch(batch, releaseBatch);
+    public CompletableFuture<AppendReceipt> appendBatch(BatchView batch, boolean isOldest, Runnable releaseBatch) {
+        var pending = new PendingBatch(batch, isOldest, releaseBatch);
         executor.execute(() -> {
             queue.addLast(pending);
             if (generation == null) {
@@ -250,7 +253,7 @@ public final class PartitionWriter {
             if (original.isPresent()) {
                 return current.lastAppend.thenApply(_ -> original.get());
             }
-            Optional<ApiException> violation = state.findViolation(batch);
+            Optional<ApiException> violation = state.findViolation(batch, current.state.origin().map(PartitionOrigin::firstOffset).orElse(receipt.baseOffset()), pending.isOldest);
             if (violation.isPresent()) {
                 return confirmRefusal(current, batch.getProducerId(), state, violation.get());
             }

@@ -58,10 +58,13 @@ record ProducerState(long epoch, List<StoredBatch> batches) {
     }
 
     /**
-     * Returns the refusal of a batch that does not continue the sequence. An unknown producer must start at 0: its first batch may
-     * have failed, and would otherwise be stored after later ones, or never.
+     * Returns the refusal of a batch that does not continue the sequence. A producer that has stored nothing since the partition's origin may
+     * continue at any sequence, but only with its oldest batch: an earlier one would otherwise be stored after it, or never.
+     *
+     * @param originOffset the first offset that was appended under the segment's id, or will be
+     * @param isOldest whether the producer is known to have no earlier batch left
      */
-    Optional<ApiException> findViolation(BatchView batch) {
+    Optional<ApiException> findViolation(BatchView batch, long originOffset, boolean isOldest) {
         if (batch.getProducerEpoch() < epoch) {
             return Optional.of(new InvalidProducerEpochException("producer %d has epoch %d, but its current one is %d"
                     .formatted(batch.getProducerId(), batch.getProducerEpoch(), epoch)));
@@ -70,10 +73,13 @@ record ProducerState(long epoch, List<StoredBatch> batches) {
         int expectedSequence = batch.getProducerEpoch() > epoch
                 ? 0
                 : (batches.getLast().baseSequence() + batches.getLast().recordCount()) & Integer.MAX_VALUE;
-        return batch.getBaseSequence() == expectedSequence
-                ? Optional.empty()
-                : Optional.of(new OutOfOrderSequenceException("producer %d sent sequence %d; expected %d"
-                        .formatted(batch.getProducerId(), batch.getBaseSequence(), expectedSequence)));
+        boolean precedesOrigin = batches.isEmpty() || batches.getLast().receipt().baseOffset() < originOffset;
+        boolean mayContinue = precedesOrigin && batch.getBaseSequence() > expectedSequence;
+        if (batch.getBaseSequence() == expectedSequence || (mayContinue && isOldest)) {
+            return Optional.empty();
+        }
+        String message = "producer %d sent sequence %d; expected %d".formatted(batch.getProducerId(), batch.getBaseSequence(), expectedSequence);
+        return Optional.of(mayContinue ? new UnprovedSequenceException(message) : new OutOfOrderSequenceException(message));
     }
 
     ProducerState appendBatch(BatchView batch, AppendReceipt receipt) {

@@ -57,12 +57,16 @@ public record ClusterMap(HostContext context) {
     public Optional<Member> findOwner(String segmentName) {
         Assignment assignment = context.coordinator().getView().assignment();
         long owner = assignment
-                .getContainers(Routing.getContainerOfName(segmentName, assignment.getContainersCount()))
+                .getContainers(getContainerId(segmentName))
                 .getOwner();
         return assignment.getMembersList().stream()
                 .filter(entry -> entry.getLive() && entry.getMember().getIncarnation() == owner)
                 .map(MemberEntry::getMember)
                 .findFirst();
+    }
+
+    int getContainerId(String segmentName) {
+        return Routing.getContainerOfName(segmentName, context.coordinator().getView().assignment().getContainersCount());
     }
 
     List<Integer> listLocalContainerIds() {

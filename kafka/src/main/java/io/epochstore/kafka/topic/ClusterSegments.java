@@ -1,5 +1,15 @@
 package io.epochstore.kafka.topic;
 
+import java.util.stream.Collectors;
+import io.epochstore.protocol.v1.ListRulesRequest;
+import io.epochstore.protocol.v1.ListRulesResponse;
+import io.epochstore.runtime.Parallel;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import io.epochstore.protocol.v1.ProtectionServiceGrpc;
+import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.v1.RuleDescription;
+import io.epochstore.core.api.SegmentRule;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
@@ -56,6 +66,7 @@ public final class ClusterSegments implements AutoCloseable {
     /** Doubles with each attempt. A paused owner never replies, and loses its containers in about this time. */
     private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
 
+    private static final int MAX_CONCURRENT_LISTINGS = 32;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration CHANNEL_IDLE_TIMEOUT = Duration.ofMinutes(10);
     private static final Set<ErrorReason> RETRYABLE_REASONS = EnumSet.of(
@@ -66,7 +77,8 @@ public final class ClusterSegments implements AutoCloseable {
 
     private final ClusterMap cluster;
     private final Scheduler scheduler;
-    private final ClientInterceptor credentials;
+    private final ClientInterceptor nodeCredentials;
+    private final ClientInterceptor segmentCredentials;
     private final LoadingCache<String, ManagedChannel> channels;
     private volatile boolean closed;
 
@@ -75,9 +87,12 @@ public final class ClusterSegments implements AutoCloseable {
         this.scheduler = cluster.context().scheduler();
         var headers = new Metadata();
         headers.put(CallHeaders.CLUSTER_ID, clusterId);
-        headers.put(
+        var segmentHeaders = new Metadata();
+        segmentHeaders.merge(headers);
+        segmentHeaders.put(
                 CallHeaders.AUTHORIZATION, Delegation.formatHeader(Delegation.NODE_PRINCIPAL, Delegation.NODE_SCOPE));
-        this.credentials = MetadataUtils.newAttachHeadersInterceptor(headers);
+        this.nodeCredentials = MetadataUtils.newAttachHeadersInterceptor(headers);
+        this.segmentCredentials = MetadataUtils.newAttachHeadersInterceptor(segmentHeaders);
         this.channels = CacheBuilder.newBuilder()
                 .expireAfterAccess(CHANNEL_IDLE_TIMEOUT)
                 .<String, ManagedChannel>removalListener(
@@ -133,6 +148,26 @@ public final class ClusterSegments implements AutoCloseable {
                     DeleteSegmentResponse::getError,
                     deadline);
             checkResult(response.getError(), ErrorReason.SEGMENT_NOT_FOUND);
+        });
+    }
+
+    /** Throws {@link PolicyViolationException} if a legal hold selects any of the segments. */
+    void checkNotHeld(List<String> names, Deadline deadline) {
+        List<List<String>> namesByContainer = List.copyOf(names.stream().collect(Collectors.groupingBy(cluster::getContainerId)).values());
+        Parallel.forEach(scheduler, "kafka-holds", MAX_CONCURRENT_LISTINGS, namesByContainer, localNames -> {
+            ListRulesResponse response = callOwner(
+                    localNames.getFirst(),
+                    ProtectionServiceGrpc.getListRulesMethod(),
+                    ListRulesRequest.newBuilder().setContainerId(cluster.getContainerId(localNames.getFirst())).build(),
+                    ListRulesResponse::getError,
+                    deadline);
+            checkResult(response.getError(), ErrorReason.ERROR_REASON_UNSPECIFIED);
+            for (RuleDescription rule : response.getRulesList()) {
+                var key = new SegmentRule.Key(rule.getKey().getHoldName(), rule.getKey().getName(), rule.getKey().getIsPrefix());
+                if (!key.holdName().isEmpty() && localNames.stream().anyMatch(key::selects)) {
+                    throw new PolicyViolationException("a legal hold selects a partition of the topic");
+                }
+            }
         });
     }
 
@@ -206,6 +241,7 @@ public final class ClusterSegments implements AutoCloseable {
             ManagedChannel channel = channels.getUnchecked(address);
             CallOptions options = CallOptions.DEFAULT.withDeadline(
                     deadline.minimum(Deadline.after(attemptTimeout.toMillis(), TimeUnit.MILLISECONDS)));
+            ClientInterceptor credentials = method.equals(ProtectionServiceGrpc.getListRulesMethod()) ? nodeCredentials : segmentCredentials;
             var result = new CompletableFuture<R>();
             ClientCalls.asyncUnaryCall(
                     credentials.interceptCall(method, options, channel), request, new ResultObserver<>(result));

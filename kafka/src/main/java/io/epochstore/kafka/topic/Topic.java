@@ -38,7 +38,7 @@ public record Topic(
         ACTIVE,
         /** Its segments may still exist. */
         DELETING,
-        /** The entry remains, so that a delayed copy of the topic's creation has no effect. */
+        /** The entry remains, so that a delayed copy of the topic's creation has no effect, and the topic can be restored. */
         DELETED
     }
 
@@ -65,6 +65,11 @@ public record Topic(
                 + HexFormat.of().toHexDigits(serial) + "/" + partitionIndex;
     }
 
+    /** Returns this deleted topic as an active one. Its encoding differs from every earlier one, so a delayed deletion has no effect. */
+    public Topic reactivate(int count) {
+        return withState(State.ACTIVE).withPartitionCount(count).withConfig(config);
+    }
+
     Topic withState(State newState) {
         return new Topic(name, serial, newState, partitionCount, config, configVersion, catalogSegmentId);
     }
@@ -79,7 +84,7 @@ public record Topic(
 
     /** The format is in {@code docs/formats/kafka.md}. Equal topics have equal encodings, as a compare-and-set requires. */
     @SuppressWarnings("EnumOrdinal")
-    ByteString encode() {
+    public ByteString encode() {
         BinaryWriter writer = new BinaryWriter()
                 .writeByte(ENCODING_VERSION)
                 .writeString(name)
@@ -95,7 +100,7 @@ public record Topic(
     }
 
     @SuppressWarnings("EnumOrdinal")
-    static Topic decode(ByteString value, long catalogSegmentId) {
+    public static Topic decode(ByteString value, long catalogSegmentId) {
         var reader = new BinaryReader(TopicCatalog.SEGMENT_NAME, value.toByteArray());
         int version = reader.readByte();
         if (version != ENCODING_VERSION) {

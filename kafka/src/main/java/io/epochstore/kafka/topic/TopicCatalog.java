@@ -39,9 +39,9 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * partition therefore exists, and a topic is created again only after all its earlier segments are gone.
  */
 public final class TopicCatalog {
-    static final String SEGMENT_NAME = "kafka-internal/topics";
+    public static final String SEGMENT_NAME = "kafka-internal/topics";
 
-    private static final long NAMESPACE = 1;
+    public static final long NAMESPACE = 1;
 
     /** The calls that all changes together run in addition to one each. */
     private static final int MAX_ADDITIONAL_CALLS = 256;
@@ -118,8 +118,10 @@ public final class TopicCatalog {
         return topic;
     }
 
+    /** Changes nothing if a partition is held. A hold that is set meanwhile keeps the topic in the state {@code DELETING}. */
     public void deleteTopic(String name, Deadline deadline) {
         Topic topic = requireTopic(name, deadline);
+        segments.checkNotHeld(IntStream.range(0, topic.partitionCount()).mapToObj(topic::getSegmentName).toList(), deadline);
         while (!replaceEntry(Optional.of(topic), topic.withState(Topic.State.DELETING), deadline)) {
             Topic current = readEntry(name, deadline).orElseThrow();
             if (current.serial() != topic.serial() || current.state() == Topic.State.DELETED) {
@@ -188,8 +190,7 @@ public final class TopicCatalog {
     @CanIgnoreReturnValue
     private Topic finishDeletion(Topic topic, Deadline deadline) {
         deleteSegments(topic, deadline);
-        Topic tombstone =
-                topic.withState(Topic.State.DELETED).withPartitionCount(0).withConfig(TopicConfig.DEFAULT);
+        Topic tombstone = topic.withState(Topic.State.DELETED);
         var _ = replaceEntry(Optional.of(topic), tombstone, deadline);
         return tombstone;
     }
@@ -298,7 +299,7 @@ public final class TopicCatalog {
     }
 
     /** A name whose hash belongs to an active topic cannot be created. The result is above {@link Long#MIN_VALUE}. */
-    private static long hashName(String name) {
+    public static long hashName(String name) {
         return Hashing.sha256().hashString(name, UTF_8).asLong() | 1;
     }
 }

@@ -1,5 +1,10 @@
 package io.epochstore.kafka.wire;
 
+import io.epochstore.runtime.Environment;
+import io.epochstore.server.memory.EvictingBudget;
+import io.epochstore.kafka.partition.ProducerRetries;
+import io.epochstore.kafka.partition.ReadAhead;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -71,7 +76,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
     /** What the connections of a node share. */
-    public record Services(RequestHandler handler, Scheduler scheduler, AppendMethod appends) {}
+    public record Services(RequestHandler handler, Environment environment, AppendMethod appends) {}
 
     /**
      * A request whose response has not been written.
@@ -114,7 +119,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         this.inputMemory =
                 new ChargedMemory(channel.alloc(), connection.getMemory().getAnonymousAccount());
         this.requestExecutor =
-                MoreExecutors.newSequentialExecutor(task -> services.scheduler().start("kafka-request", task));
+                MoreExecutors.newSequentialExecutor(task -> services.environment().scheduler().start("kafka-request", task));
     }
 
     /** Returns the handler of a new connection. */
@@ -247,6 +252,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         ByteBufAllocator allocator = channel.alloc();
         chargeRetainedInput(0);
         inputMemory = new ChargedMemory(allocator, memory.openRequestAccount());
+        var deliveries = new ChargedMemory(allocator, memory.openDeliveryAccount());
+        EvictingBudget.Account waitingHeap = memory.openStateAccount();
         session = new Session(
                 caller,
                 channel.remoteAddress() instanceof InetSocketAddress address
@@ -255,9 +262,12 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 memory,
                 new ChargedMemory(allocator, memory.openRequestAccount()),
                 new ChargedMemory(allocator, memory.openResponseAccount()),
-                new ChargedMemory(allocator, memory.openDeliveryAccount()),
-                memory.openStateAccount(),
+                deliveries,
+                waitingHeap,
+                new ReadAhead(deliveries, memory.getTenant(), services.environment()),
+                new ProducerRetries(waitingHeap),
                 services.appends().window().createSampler(memory.getTenant()),
+                connection.openAuditLog(caller),
                 methodName -> connection.recordDenial(caller, methodName));
     }
 

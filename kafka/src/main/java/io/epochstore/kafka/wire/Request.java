@@ -1,5 +1,10 @@
 package io.epochstore.kafka.wire;
 
+import com.google.common.base.Ascii;
+import java.util.function.Supplier;
+
+import io.epochstore.server.listener.AuditLog;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.server.security.Permission;
 import io.netty.buffer.ByteBuf;
@@ -20,6 +25,8 @@ public final class Request {
 
     /** Charges are rounded up by this much, so that most fields do not touch the shared budget. */
     private static final int HEAP_STEP_BYTES = 2 << 10;
+
+    private static final int MAX_AUDITED_LENGTH = 2048;
 
     private final RequestPrefix prefix;
     private final Session session;
@@ -137,6 +144,28 @@ public final class Request {
     /** Returns whether the caller has {@code permission} on the segments whose names start with {@code namePrefix}. */
     public boolean hasPermission(Permission permission, String namePrefix) {
         return session.caller().getScope(permission).contains(namePrefix);
+    }
+
+    /** Runs a permitted {@code change} between its two lines of the audit log. {@code item} is its part of the request. */
+    @CanIgnoreReturnValue
+    public <T> T runAudited(Object item, Supplier<T> change) {
+        AuditLog.Call call = recordAuditedCall(item);
+        try {
+            T result = change.get();
+            call.recordResult("OK");
+            return result;
+        } catch (RuntimeException failure) {
+            call.recordResult(describeFailure(failure));
+            throw failure;
+        }
+    }
+
+    private AuditLog.Call recordAuditedCall(Object item) {
+        return session.auditLog().recordCall("Kafka/" + getApi().getName(), AuditLog.quoteText(Ascii.truncate(item.toString(), MAX_AUDITED_LENGTH, "...")));
+    }
+
+    private static String describeFailure(RuntimeException failure) {
+        return "FAILED " + AuditLog.quoteText(String.valueOf(failure.getMessage()));
     }
 
     public void recordDenial() {

@@ -1,5 +1,10 @@
 package io.epochstore.kafka.wire;
 
+import io.epochstore.kafka.partition.ProducerRetries;
+import io.epochstore.kafka.partition.ReadAhead;
+
+import io.epochstore.server.listener.AuditLog;
+
 import io.epochstore.kafka.batch.ChargedMemory;
 import io.epochstore.server.memory.AppendWindow;
 import io.epochstore.server.memory.CallMemory;
@@ -26,13 +31,17 @@ public record Session(
         ChargedMemory responses,
         ChargedMemory deliveries,
         EvictingBudget.Account waitingHeap,
+        ReadAhead readAhead,
+        ProducerRetries producerRetries,
         AppendWindow.Sampler appendSampler,
+        AuditLog auditLog,
         Consumer<String> denialRecorder) {
     public String getTenant() {
         return memory.getTenant();
     }
 
     void close() {
+        readAhead.close();
         waitingHeap.close();
         Stream.of(requests, responses, deliveries)
                 .forEach(charged -> charged.account().close());

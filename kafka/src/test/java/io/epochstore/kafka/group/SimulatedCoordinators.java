@@ -79,7 +79,7 @@ final class SimulatedCoordinators {
             return scheduler
                     .await(groups.submitOperation(groupId, group -> group.executeQuery(_ -> group.listOffsets())))
                     .stream()
-                    .sorted(Comparator.comparing(offset -> offset.partition().partition()))
+                    .sorted(Comparator.comparingInt(offset -> offset.partition().partition()))
                     .map(CommittedOffset::offset)
                     .toList();
         }

@@ -89,7 +89,7 @@ class PartitionSimulationTest {
     void secondBatchCannotOvertakeTheFirst() {
         runOnOneOwner(run -> {
             assertThatThrownBy(() -> run.scheduler.await(run.sendToOwner(1)))
-                    .isInstanceOf(OutOfOrderSequenceException.class);
+                    .isInstanceOf(UnprovedSequenceException.class);
             assertThat(run.scheduler.await(run.sendToOwner(0)).baseOffset()).isZero();
         });
     }
@@ -238,7 +238,7 @@ class PartitionSimulationTest {
                     .buffer();
             ByteBuf buffer = allocator.buffer(bytes.remaining()).writeBytes(bytes);
             unreleasedBatchCount++;
-            return partition.getWriter().appendBatch(new BatchView(buffer, 0), () -> {
+            return partition.getWriter().appendBatch(new BatchView(buffer, 0), /* isOldest= */ false, () -> {
                 unreleasedBatchCount--;
                 buffer.release();
             });
@@ -247,12 +247,12 @@ class PartitionSimulationTest {
         /** Reads from the middle of each batch, so that each read needs the index. */
         private void assertStoredBatches() {
             Partition partition = partitions.getLast();
-            var reader = new PartitionReader(partition, "tenant", memory, scheduler, Deadline.after(1, TimeUnit.DAYS));
+            var reader = new PartitionReader(partition, "tenant", memory, new ReadAhead(memory, "tenant", environment), scheduler, Deadline.after(1, TimeUnit.DAYS));
             Partition.State state = scheduler.await(partition.readState());
             assertThat(reader.findEndOffset()).isEqualTo(2 * PRODUCER_COUNT * BATCH_COUNT);
             assertThat(acknowledgedBatches).hasSize(PRODUCER_COUNT * BATCH_COUNT);
             acknowledgedBatches.forEach((offset, expectedBatch) -> {
-                ByteBuf bytes = reader.readBatches(state, offset + 1, 0, /* mayExceedLimit= */ true);
+                ByteBuf bytes = reader.readBatches(state, offset + 1, 0, /* mayExceedLimit= */ true).bytes();
                 var batch = new BatchView(bytes, 0);
                 assertThat(batch.getBaseOffset()).isEqualTo(offset);
                 assertThat(batch.getProducerId() + "/" + batch.getBaseSequence())
