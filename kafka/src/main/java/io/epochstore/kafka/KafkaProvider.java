@@ -57,8 +57,8 @@ public final class KafkaProvider implements ExtensionProvider {
                 groups,
                 new TopicImageCache(catalog, environment),
                 new ErrorMapper(registry));
-        var services = new KafkaConnection.Services(
-                new RequestDispatcher(context, registry), environment, node.appends());
+        var services =
+                new KafkaConnection.Services(new RequestDispatcher(context, registry), environment, node.appends());
         return new ExtensionProtocol() {
             @Override
             public ChannelHandler createHandler(ExtensionConnection connection) {

@@ -1,12 +1,9 @@
 package io.epochstore.cli.kafka;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import static io.epochstore.cli.kafka.KafkaClients.createRecord;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static io.epochstore.cli.kafka.RawKafkaConnection.createBatch;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -193,9 +190,18 @@ class KafkaCompatibilityTest {
     @Test
     void idempotentKcatContinuesAfterItsTopicIsCreatedAgain() throws Exception {
         TopicPartition partition = clients.createTopic("again", 1, Map.of()).getFirst();
-        Process producer = clients.startKcat(ProcessBuilder.Redirect.DISCARD, "-P", "-t", partition.topic(), "-X", "enable.idempotence=true", "-X", "batch.num.messages=5");
+        Process producer = clients.startKcat(
+                ProcessBuilder.Redirect.DISCARD,
+                "-P",
+                "-t",
+                partition.topic(),
+                "-X",
+                "enable.idempotence=true",
+                "-X",
+                "batch.num.messages=5");
         // kcat reads its input in blocks of 1,024 bytes.
-        List<String> lines = IntStream.range(0, 120).mapToObj("%01023d"::formatted).toList();
+        List<String> lines =
+                IntStream.range(0, 120).mapToObj("%01023d"::formatted).toList();
         try {
             try (var input = producer.outputWriter(UTF_8)) {
                 input.write(String.join("\n", lines.subList(0, 20)) + "\n");
@@ -211,7 +217,8 @@ class KafkaCompatibilityTest {
             producer.destroyForcibly();
         }
 
-        assertThat(clients.runKcat(List.of(), "-C", "-e", "-t", partition.topic())).isEqualTo(lines.subList(20, 120));
+        assertThat(clients.runKcat(List.of(), "-C", "-e", "-t", partition.topic()))
+                .isEqualTo(lines.subList(20, 120));
     }
 
     @Test

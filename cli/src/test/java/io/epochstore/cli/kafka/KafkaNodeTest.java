@@ -253,14 +253,19 @@ class KafkaNodeTest {
     /** The producer's oldest batch fails before it reaches the partition, so only the connection knows of it. */
     @Test
     void unknownProducerContinuesOnlyWithItsOldestBatch() throws Exception {
-        TopicPartition partition = clients.createTopic("oldest", 1, Map.of("max.message.bytes", "200")).getFirst();
+        TopicPartition partition = clients.createTopic("oldest", 1, Map.of("max.message.bytes", "200"))
+                .getFirst();
         try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
             for (int round = 0; round < 3; round++) {
-                assertThat(connection.produceBatch(partition, createBatch(1, 0, 7, "x".repeat(200)))).isEqualTo("MESSAGE_TOO_LARGE");
-                assertThat(connection.produceBatch(partition, createBatch(1, 0, 8, "b"))).isEqualTo("NOT_ENOUGH_REPLICAS");
+                assertThat(connection.produceBatch(partition, createBatch(1, 0, 7, "x".repeat(200))))
+                        .isEqualTo("MESSAGE_TOO_LARGE");
+                assertThat(connection.produceBatch(partition, createBatch(1, 0, 8, "b")))
+                        .isEqualTo("NOT_ENOUGH_REPLICAS");
             }
-            assertThat(connection.produceBatch(partition, createBatch(1, 0, 7, "a"))).isEqualTo("0");
-            assertThat(connection.produceBatch(partition, createBatch(1, 0, 8, "b"))).isEqualTo("1");
+            assertThat(connection.produceBatch(partition, createBatch(1, 0, 7, "a")))
+                    .isEqualTo("0");
+            assertThat(connection.produceBatch(partition, createBatch(1, 0, 8, "b")))
+                    .isEqualTo("1");
         }
     }
 

@@ -1,11 +1,5 @@
 package io.epochstore.cli.kafka;
 
-import org.apache.kafka.clients.admin.Admin;
-import java.util.ArrayList;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import java.io.IOException;
-
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,12 +10,17 @@ import io.epochstore.cli.RunningCluster;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.objectstore.s3.StoreUri;
+import java.io.IOException;
 import java.net.URI;
 import java.net.URL;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,7 +39,8 @@ class KafkaRestoreTest {
             clients.produceRecords(partitions, 10);
             clients.commitOffset("group", partitions.get(0), 4);
             clients.commitOffset("group", partitions.get(1), 15);
-            TopicPartition idempotent = clients.createTopic("idempotent", 1, Map.of()).getFirst();
+            TopicPartition idempotent =
+                    clients.createTopic("idempotent", 1, Map.of()).getFirst();
             StoreUri store = StoreUri.parse(processes.getStoreUri());
             String repository = "--repository=" + store.appendPrefix("backups/");
             assertThat(produceBatches(clients, idempotent, 0)).containsExactly("0");
@@ -88,7 +88,10 @@ class KafkaRestoreTest {
             String topic = partitions.getFirst().topic();
             clients.produceRecords(partitions, 3);
             clients.commitOffset("group", partitions.getLast(), 2);
-            List<String> names = cluster.client().listSegments("kafka/").map(segment -> segment.name()).toList();
+            List<String> names = cluster.client()
+                    .listSegments("kafka/")
+                    .map(segment -> segment.name())
+                    .toList();
             StoreUri store = StoreUri.parse(cluster.processes().getStoreUri());
             String repository = "--repository=" + store.appendPrefix("backups/");
             runCommand("backup", "create", repository, "--store=" + store, server);
@@ -98,25 +101,40 @@ class KafkaRestoreTest {
                 admin.deleteConsumerGroups(List.of("group")).all().get();
                 runCommand("restore", repository, server, "--segment=" + names.getFirst());
                 assertThat(admin.listTopics().names().get()).isEmpty();
-                runCommand("restore", repository, server, "--segment=" + names.getLast(), "--segment=kafka-internal/groups/group");
+                runCommand(
+                        "restore",
+                        repository,
+                        server,
+                        "--segment=" + names.getLast(),
+                        "--segment=kafka-internal/groups/group");
                 assertThat(admin.listTopics().names().get()).containsExactly(topic);
                 var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-                assertThat(admin.describeConfigs(List.of(resource)).all().get().get(resource).get("max.message.bytes").value()).isEqualTo("5000");
+                assertThat(admin.describeConfigs(List.of(resource))
+                                .all()
+                                .get()
+                                .get(resource)
+                                .get("max.message.bytes")
+                                .value())
+                        .isEqualTo("5000");
             }
             clients.produceRecords(partitions, 1);
             try (var consumer = clients.createConsumer(partitions, Map.of())) {
-                assertThat(pollRecords(consumer, 8)).extracting(ConsumerRecord::offset).containsExactlyInAnyOrder(0L, 1L, 2L, 3L, 0L, 1L, 2L, 3L);
+                assertThat(pollRecords(consumer, 8))
+                        .extracting(ConsumerRecord::offset)
+                        .containsExactlyInAnyOrder(0L, 1L, 2L, 3L, 0L, 1L, 2L, 3L);
             }
             assertThat(clients.readCommittedOffsets("group")).isEqualTo(Map.of(partitions.getLast(), 2L));
         }
     }
 
     /** Sends one batch of one producer for each sequence, on one connection, and returns the results. */
-    private static List<String> produceBatches(KafkaClients clients, TopicPartition partition, int... sequences) throws IOException {
+    private static List<String> produceBatches(KafkaClients clients, TopicPartition partition, int... sequences)
+            throws IOException {
         List<String> results = new ArrayList<>();
         try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
             for (int sequence : sequences) {
-                results.add(connection.produceBatch(partition, RawKafkaConnection.createBatch(1, 0, sequence, "value")));
+                results.add(
+                        connection.produceBatch(partition, RawKafkaConnection.createBatch(1, 0, sequence, "value")));
             }
         }
         return results;

@@ -1,12 +1,5 @@
 package io.epochstore.cli.kafka;
 
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.common.errors.PolicyViolationException;
-import java.util.stream.Stream;
-
 import static io.epochstore.cli.kafka.KafkaClients.createRecord;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -19,6 +12,7 @@ import io.epochstore.client.AttributeUpdate;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.ClientCredentials;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.SegmentSelector;
 import io.epochstore.localcluster.ClusterCredentials;
 import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
@@ -30,23 +24,28 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
-import io.epochstore.client.SegmentSelector;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.protocol.Errors;
@@ -189,22 +188,32 @@ class KafkaSecurityTest {
         List<TopicPartition> partitions = operator.createTopic("held", 8, Map.of());
         String topic = partitions.getFirst().topic();
         var config = new ClientConfig(cluster.getNodeAddresses())
-                .setCredentials(ClientCredentials.ofCertificate(credentials.getAuthorityFile(), credentials.issueIdentity("admin")));
+                .setCredentials(ClientCredentials.ofCertificate(
+                        credentials.getAuthorityFile(), credentials.issueIdentity("admin")));
         try (EpochstoreClient client = EpochstoreClient.connect(config);
                 Admin admin = operator.createAdmin()) {
-            List<SegmentSelector> selectors = List.of(SegmentSelector.ofName(client.listSegments("kafka/" + topic + "/").findFirst().orElseThrow().name()));
+            List<SegmentSelector> selectors = List.of(SegmentSelector.ofName(client.listSegments("kafka/" + topic + "/")
+                    .findFirst()
+                    .orElseThrow()
+                    .name()));
             client.getRules().setHold("case", selectors, "reason").join();
-            assertThatThrownBy(admin.deleteTopics(List.of(topic)).all()::get).hasCauseInstanceOf(PolicyViolationException.class);
+            assertThatThrownBy(admin.deleteTopics(List.of(topic)).all()::get)
+                    .hasCauseInstanceOf(PolicyViolationException.class);
             operator.produceRecords(partitions, 1);
             client.getRules().releaseHold("case", selectors).join();
 
             operator.commitOffset("audited", partitions.getFirst(), 1);
-            admin.deleteConsumerGroupOffsets("audited", Set.of(partitions.getFirst())).all().get();
+            admin.deleteConsumerGroupOffsets("audited", Set.of(partitions.getFirst()))
+                    .all()
+                    .get();
             admin.deleteConsumerGroups(List.of("audited")).all().get();
-            admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(9))).all().get();
+            admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(9)))
+                    .all()
+                    .get();
             admin.incrementalAlterConfigs(Map.of(
                             new ConfigResource(ConfigResource.Type.TOPIC, topic),
-                            List.of(new AlterConfigOp(new ConfigEntry("retention.ms", "1234"), AlterConfigOp.OpType.SET))))
+                            List.of(new AlterConfigOp(
+                                    new ConfigEntry("retention.ms", "1234"), AlterConfigOp.OpType.SET))))
                     .all()
                     .get();
             admin.deleteTopics(List.of(topic)).all().get();

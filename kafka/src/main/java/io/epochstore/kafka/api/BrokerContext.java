@@ -76,7 +76,12 @@ public record BrokerContext(
     PartitionReader openReader(Request request, Partition partition, Deadline deadline) {
         Session session = request.getSession();
         return new PartitionReader(
-                partition, session.getTenant(), session.deliveries(), session.readAhead(), environment.scheduler(), deadline);
+                partition,
+                session.getTenant(),
+                session.deliveries(),
+                session.readAhead(),
+                environment.scheduler(),
+                deadline);
     }
 
     /** Converts the failure of a partition. It may come from an outdated topic, which is therefore read again. */

@@ -1,25 +1,22 @@
 package io.epochstore.kafka.api;
 
-import java.util.Comparator;
-import java.util.Optional;
-import java.util.OptionalLong;
-import io.epochstore.kafka.partition.ReadAhead;
-import io.epochstore.core.format.layout.BucketRecord.State;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.kafka.partition.Partition;
 import io.epochstore.kafka.partition.PartitionReader;
 import io.epochstore.kafka.partition.PartitionTail;
+import io.epochstore.kafka.partition.ReadAhead;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.security.Permission;
 import io.grpc.Deadline;
-import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -86,11 +83,15 @@ final class FetchOperation {
         }
 
         Optional<ReadAhead.Backlog> findBacklog() {
-            OptionalLong position = nextPosition.isPresent() ? nextPosition : partition.findCachedPosition(query.fetchOffset());
+            OptionalLong position =
+                    nextPosition.isPresent() ? nextPosition : partition.findCachedPosition(query.fetchOffset());
             return state == null || answer.errorCode() != 0 || position.isEmpty()
                     ? Optional.empty()
                     : Optional.of(new ReadAhead.Backlog(
-                            partition, state, position.getAsLong(), Math.max(getResponseBytes(), Math.min(query.partitionMaxBytes(), MAX_RESPONSE_BYTES))));
+                            partition,
+                            state,
+                            position.getAsLong(),
+                            Math.max(getResponseBytes(), Math.min(query.partitionMaxBytes(), MAX_RESPONSE_BYTES))));
         }
 
         /** Returns an upper bound on the size of the records from the fetch offset on. */
@@ -273,8 +274,8 @@ final class FetchOperation {
                         item.equals(selected.getFirst()));
                 request.addReleaseAction(() -> request.getSession().deliveries().releaseBuffer(batches.bytes()));
                 item.nextPosition = OptionalLong.of(batches.endPosition());
-                return item.answer.setRecords(
-                        MemoryRecords.readableRecords(batches.bytes().nioBuffer().slice()));
+                return item.answer.setRecords(MemoryRecords.readableRecords(
+                        batches.bytes().nioBuffer().slice()));
             } catch (RuntimeException failure) {
                 return setError(item.topicName, item.answer, failure);
             }
@@ -287,7 +288,11 @@ final class FetchOperation {
                 .sorted(Comparator.comparing(item -> item.getResponseBytes() > 0))
                 .flatMap(item -> item.findBacklog().stream())
                 .toList();
-        request.getSession().readAhead().planReads(backlogs, items.stream().mapToLong(Item::getResponseBytes).sum());
+        request.getSession()
+                .readAhead()
+                .planReads(
+                        backlogs,
+                        items.stream().mapToLong(Item::getResponseBytes).sum());
     }
 
     @CanIgnoreReturnValue

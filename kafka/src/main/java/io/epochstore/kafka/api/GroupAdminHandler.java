@@ -127,7 +127,9 @@ record GroupAdminHandler(BrokerContext context, Request request, GroupAccess acc
                         body.groupsNames(),
                         Permission.ADMINISTER,
                         groupId -> {
-                            request.runAudited(groupId, () -> access.await(context.groups().submitOperation(groupId, Group::delete)));
+                            request.runAudited(
+                                    groupId,
+                                    () -> access.await(context.groups().submitOperation(groupId, Group::delete)));
                             return new DeletableGroupResult().setGroupId(groupId);
                         },
                         (groupId, error) -> new DeletableGroupResult()

@@ -1,18 +1,17 @@
 package io.epochstore.kafka.api;
 
-import io.netty.buffer.ByteBuf;
-import io.epochstore.kafka.partition.ProducerRetries;
-import io.epochstore.kafka.partition.UnprovedSequenceException;
-
 import io.epochstore.kafka.batch.BatchValidator;
 import io.epochstore.kafka.batch.BatchView;
 import io.epochstore.kafka.partition.AppendReceipt;
 import io.epochstore.kafka.partition.Partition;
+import io.epochstore.kafka.partition.ProducerRetries;
+import io.epochstore.kafka.partition.UnprovedSequenceException;
 import io.epochstore.kafka.topic.TopicConfig;
 import io.epochstore.kafka.wire.ProtocolViolationException;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.security.Permission;
+import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,7 +96,8 @@ record ProduceHandler(BrokerContext context) {
         ProducerRetries retries = request.getSession().producerRetries();
         var key = new ProducerRetries.Key(topicName, data.index(), header.getProducerId(), header.getProducerEpoch());
         int sequence = header.getBaseSequence();
-        CompletableFuture<AppendReceipt> result = submitBatch(request, body, resolver, topicName, data, retries.recordArrival(key, sequence));
+        CompletableFuture<AppendReceipt> result =
+                submitBatch(request, body, resolver, topicName, data, retries.recordArrival(key, sequence));
         Futures.addCallback(result, _ -> retries.recordSuccess(key), failure -> {
             if (failure instanceof UnprovedSequenceException) {
                 retries.recordRefusal(key, sequence);
@@ -107,7 +107,12 @@ record ProduceHandler(BrokerContext context) {
     }
 
     private CompletableFuture<AppendReceipt> submitBatch(
-            Request request, ProduceRequestData body, TopicResolver resolver, String topicName, PartitionProduceData data, boolean isOldest) {
+            Request request,
+            ProduceRequestData body,
+            TopicResolver resolver,
+            String topicName,
+            PartitionProduceData data,
+            boolean isOldest) {
         try {
             if (body.transactionalId() != null) {
                 throw CoordinatorHandler.newTransactionRefusal();

@@ -224,12 +224,19 @@ record TopicAdminHandler(BrokerContext context) {
     }
 
     /** {@code item} is the part of the request that the audit log states. */
-    private ApiError runChange(Request request, Permission permission, String name, Object item, boolean validateOnly, Runnable change) {
-        return runAction(request, permission, name, validateOnly ? change : () -> request.runAudited(item, () -> {
-            change.run();
-            context.topics().invalidateTopic(name);
-            return name;
-        }));
+    private ApiError runChange(
+            Request request, Permission permission, String name, Object item, boolean validateOnly, Runnable change) {
+        return runAction(
+                request,
+                permission,
+                name,
+                validateOnly
+                        ? change
+                        : () -> request.runAudited(item, () -> {
+                            change.run();
+                            context.topics().invalidateTopic(name);
+                            return name;
+                        }));
     }
 
     private ApiError runAction(Request request, Permission permission, String name, Runnable action) {

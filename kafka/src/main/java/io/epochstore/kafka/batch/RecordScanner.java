@@ -33,7 +33,8 @@ public final class RecordScanner implements AutoCloseable {
     public RecordScanner(BatchView batch, ChargedMemory memory) {
         this.batch = batch;
         this.decompressor = new Decompressor(batch, memory);
-        boolean skipsValues = !batch.isCompressed() && batch.getSizeBytes() / batch.getRecordCount() >= 4 * SKIPPING_BUFFER_BYTES;
+        boolean skipsValues =
+                !batch.isCompressed() && batch.getSizeBytes() / batch.getRecordCount() >= 4 * SKIPPING_BUFFER_BYTES;
         this.buffer = new byte[skipsValues ? SKIPPING_BUFFER_BYTES : BUFFER_BYTES];
     }
 

@@ -47,6 +47,7 @@ import org.slf4j.LoggerFactory;
  * <p>An operation sees the effects of all earlier ones, durable or not, and its result waits for their commits. Any failure unloads the
  * group, so no later operation sees a change that was not stored.
  */
+@SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
 public final class Group {
     private static final Logger LOG = LoggerFactory.getLogger(Group.class);
     private static final LogRateLimiter LOG_LIMITER = new LogRateLimiter(System::nanoTime);
@@ -83,7 +84,7 @@ public final class Group {
     private final GroupCoordinatorShard shard;
 
     /** The results that an unloading fails. */
-    private final Set<CompletableFuture<?>> pendingResults = Sets.newIdentityHashSet();
+    private final Set<CompletableFuture<?>> pendingResults = new LinkedHashSet<>();
 
     /** The sizes of the members' latest join requests, of which records hold only a part. */
     private final Map<String, Long> joinBytesByMember = new HashMap<>();
@@ -104,8 +105,7 @@ public final class Group {
         this.shard = ShardFactory.createShard(
                 registry.getEnvironment(),
                 timer,
-                new GroupTasks(
-                        registry.getEnvironment().scheduler(), registry.getExecutor(), this::executeTimeout));
+                new GroupTasks(registry.getEnvironment().scheduler(), registry.getExecutor(), this::executeTimeout));
         log.getRecords().listRecords().forEach(this::replayRecord);
         shard.onLoaded(topics);
     }

@@ -203,7 +203,8 @@ public final class GroupMonitor implements AutoCloseable {
                 .map(lastCommit -> new GroupCoordinatorShard.DeletedTopic(lastCommit.getKey(), entry.name()))
                 .toList();
         if (!deletedTopics.isEmpty()) {
-            groups.getExecutor().execute(() -> group.executeInBackground(shard -> shard.onTopicsDeleted(deletedTopics)));
+            groups.getExecutor()
+                    .execute(() -> group.executeInBackground(shard -> shard.onTopicsDeleted(deletedTopics)));
         }
     }
 

@@ -1,28 +1,20 @@
 package io.epochstore.kafka.partition;
 
-import io.epochstore.core.api.Limits;
-import java.util.List;
 import com.google.common.collect.Lists;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.AttributeScan;
-import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
-import io.epochstore.core.api.RangeRead;
+import io.epochstore.core.api.Limits;
 import io.epochstore.kafka.batch.BatchView;
 import io.epochstore.kafka.batch.ChargedMemory;
 import io.epochstore.kafka.batch.RecordScanner;
-import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.grpc.Deadline;
 import io.netty.buffer.ByteBuf;
-import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.CorruptRecordException;
@@ -45,7 +37,13 @@ public final class PartitionReader {
     private record Location(long position, long baseOffset, int sizeBytes) {}
 
     /** The bytes that it reads are charged to {@code memory}. */
-    public PartitionReader(Partition partition, String tenant, ChargedMemory memory, ReadAhead readAhead, Scheduler scheduler, Deadline deadline) {
+    public PartitionReader(
+            Partition partition,
+            String tenant,
+            ChargedMemory memory,
+            ReadAhead readAhead,
+            Scheduler scheduler,
+            Deadline deadline) {
         this.partition = partition;
         this.memory = memory;
         this.readAhead = readAhead;
@@ -112,19 +110,34 @@ public final class PartitionReader {
     private Optional<Location> findBatchByTime(Partition.State state, long timestamp) {
         long indexPosition = state.tail().timeIndex().startPosition();
         Optional<Location> beforeIndex = state.startPosition() < indexPosition
-                ? searchFromIndex(state, PartitionTail.FORMAT_6_TIME_NAMESPACE, timestamp - 1, indexPosition, batch -> batch.getMaxTimestamp() >= timestamp)
+                ? searchFromIndex(
+                        state,
+                        PartitionTail.FORMAT_6_TIME_NAMESPACE,
+                        timestamp - 1,
+                        indexPosition,
+                        batch -> batch.getMaxTimestamp() >= timestamp)
                 : Optional.empty();
         return beforeIndex.or(() -> searchBuckets(
-                state, TimeIndex.LEVEL_COUNT - 1, Math.max(state.startPosition(), indexPosition), state.tail().endPosition(), timestamp));
+                state,
+                TimeIndex.LEVEL_COUNT - 1,
+                Math.max(state.startPosition(), indexPosition),
+                state.tail().endPosition(),
+                timestamp));
     }
 
     /**
      * Searches the batches that start between two positions, through their buckets of {@code level}. Only a bucket that retention has
      * partly removed can have a timestamp that none of its batches has, so at most two of a level are searched.
      */
-    private Optional<Location> searchBuckets(Partition.State state, int level, long startPosition, long endPosition, long timestamp) {
+    private Optional<Location> searchBuckets(
+            Partition.State state, int level, long startPosition, long endPosition, long timestamp) {
         if (level < 0) {
-            return findBatch(state, startPosition, endPosition, endPosition - startPosition, batch -> batch.getMaxTimestamp() >= timestamp);
+            return findBatch(
+                    state,
+                    startPosition,
+                    endPosition,
+                    endPosition - startPosition,
+                    batch -> batch.getMaxTimestamp() >= timestamp);
         }
         TimeIndex.Bucket open = state.tail().timeIndex().getOpenBucket(level);
         long number = TimeIndex.getBucketNumber(level, startPosition);
@@ -134,8 +147,13 @@ public final class PartitionReader {
             List<TimeIndex.Bucket> buckets = number > lastClosedNumber
                     ? List.of(open)
                     : Lists.transform(
-                            container.await(partition.getContainer().scanAttributes(
-                                            state.segmentId(), TimeIndex.getEntryRange(level, number, lastClosedNumber), Limits.MAX_ATTRIBUTE_PAGE_SIZE))
+                            container
+                                    .await(partition
+                                            .getContainer()
+                                            .scanAttributes(
+                                                    state.segmentId(),
+                                                    TimeIndex.getEntryRange(level, number, lastClosedNumber),
+                                                    Limits.MAX_ATTRIBUTE_PAGE_SIZE))
                                     .attributes(),
                             TimeIndex.Bucket::decode);
             for (TimeIndex.Bucket bucket : buckets) {
@@ -144,14 +162,20 @@ public final class PartitionReader {
                         : searchBuckets(
                                 state,
                                 level - 1,
-                                Math.max(startPosition, level == 0 ? bucket.firstPosition() : TimeIndex.getBucketEnd(level, bucket.number() - 1)),
+                                Math.max(
+                                        startPosition,
+                                        level == 0
+                                                ? bucket.firstPosition()
+                                                : TimeIndex.getBucketEnd(level, bucket.number() - 1)),
                                 Math.min(endPosition, TimeIndex.getBucketEnd(level, bucket.number())),
                                 timestamp);
                 if (found.isPresent()) {
                     return found;
                 }
             }
-            number = buckets.size() == Limits.MAX_ATTRIBUTE_PAGE_SIZE ? buckets.getLast().number() + 1 : Math.max(number, lastClosedNumber) + 1;
+            number = buckets.size() == Limits.MAX_ATTRIBUTE_PAGE_SIZE
+                    ? buckets.getLast().number() + 1
+                    : Math.max(number, lastClosedNumber) + 1;
         }
         return Optional.empty();
     }
@@ -160,7 +184,11 @@ public final class PartitionReader {
         return retryAfterTruncation(
                 knownState,
                 state -> searchFromIndex(
-                                state, PartitionTail.OFFSET_NAMESPACE, offset, state.tail().endPosition(), batch -> batch.getEndOffset() > offset)
+                                state,
+                                PartitionTail.OFFSET_NAMESPACE,
+                                offset,
+                                state.tail().endPosition(),
+                                batch -> batch.getEndOffset() > offset)
                         .filter(location -> location.baseOffset() <= offset)
                         .orElseThrow(() -> newTruncated(offset))
                         .position());
@@ -192,11 +220,17 @@ public final class PartitionReader {
 
     /** Returns the first batch that starts between two positions and whose header matches. It reads {@code windowBytes} and a header at a time. */
     private Optional<Location> findBatch(
-            Partition.State state, long startPosition, long endPosition, long windowBytes, Predicate<BatchView> isMatch) {
+            Partition.State state,
+            long startPosition,
+            long endPosition,
+            long windowBytes,
+            Predicate<BatchView> isMatch) {
         long position = startPosition;
         while (position < endPosition) {
             ByteBuf window = readRange(
-                    state, position, Math.min(windowBytes + BatchView.HEADER_BYTES, state.tail().endPosition() - position));
+                    state,
+                    position,
+                    Math.min(windowBytes + BatchView.HEADER_BYTES, state.tail().endPosition() - position));
             try {
                 int index = 0;
                 do {

@@ -1,7 +1,6 @@
 package io.epochstore.kafka.partition;
 
 import com.google.common.primitives.ImmutableLongArray;
-
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.AttributeValue;
@@ -16,7 +15,8 @@ import java.util.Map;
  * @param maxTimestamp the highest timestamp of all records
  * @param indexedPosition the position of the latest batch that has an entry in the index of offsets
  */
-public record PartitionTail(long endOffset, long endPosition, long maxTimestamp, long indexedPosition, TimeIndex timeIndex) {
+public record PartitionTail(
+        long endOffset, long endPosition, long maxTimestamp, long indexedPosition, TimeIndex timeIndex) {
     /** A batch has an entry in the index of offsets if it starts at least this far after the previous such batch. */
     static final int INDEX_INTERVAL_BYTES = 128 << 10;
 
@@ -43,7 +43,10 @@ public record PartitionTail(long endOffset, long endPosition, long maxTimestamp,
         }
         TimeIndex timeIndex = value.getSizeBytes() == FORMAT_6_FIELD_COUNT * Long.BYTES
                 ? TimeIndex.createEmpty(value.getLong(1))
-                : new TimeIndex(value.getLong(4), value.getLong(5), ImmutableLongArray.of(value.getLong(6), value.getLong(7), value.getLong(8)));
+                : new TimeIndex(
+                        value.getLong(4),
+                        value.getLong(5),
+                        ImmutableLongArray.of(value.getLong(6), value.getLong(7), value.getLong(8)));
         return new PartitionTail(value.getLong(0), value.getLong(1), value.getLong(2), value.getLong(3), timeIndex);
     }
 
@@ -51,7 +54,10 @@ public record PartitionTail(long endOffset, long endPosition, long maxTimestamp,
     PartitionTail appendBatch(BatchView batch, List<AttributeUpdate.Put> puts) {
         boolean isIndexed = endPosition - indexedPosition >= INDEX_INTERVAL_BYTES;
         if (isIndexed) {
-            puts.add(new AttributeUpdate.Put(new AttributeKey(OFFSET_NAMESPACE, endOffset), AttributeValue.ofLongs(endPosition), /* expiresWithAppend= */ true));
+            puts.add(new AttributeUpdate.Put(
+                    new AttributeKey(OFFSET_NAMESPACE, endOffset),
+                    AttributeValue.ofLongs(endPosition),
+                    /* expiresWithAppend= */ true));
         }
         var next = new PartitionTail(
                 endOffset + batch.getRecordCount(),
@@ -66,7 +72,14 @@ public record PartitionTail(long endOffset, long endPosition, long maxTimestamp,
     private AttributeValue encode() {
         ImmutableLongArray openTimestamps = timeIndex.maxTimestamps();
         return AttributeValue.ofLongs(
-                endOffset, endPosition, maxTimestamp, indexedPosition, timeIndex.startPosition(), timeIndex.openPosition(),
-                openTimestamps.get(0), openTimestamps.get(1), openTimestamps.get(2));
+                endOffset,
+                endPosition,
+                maxTimestamp,
+                indexedPosition,
+                timeIndex.startPosition(),
+                timeIndex.openPosition(),
+                openTimestamps.get(0),
+                openTimestamps.get(1),
+                openTimestamps.get(2));
     }
 }

@@ -253,7 +253,10 @@ public final class PartitionWriter {
             if (original.isPresent()) {
                 return current.lastAppend.thenApply(_ -> original.get());
             }
-            Optional<ApiException> violation = state.findViolation(batch, current.state.origin().map(PartitionOrigin::firstOffset).orElse(receipt.baseOffset()), pending.isOldest);
+            Optional<ApiException> violation = state.findViolation(
+                    batch,
+                    current.state.origin().map(PartitionOrigin::firstOffset).orElse(receipt.baseOffset()),
+                    pending.isOldest);
             if (violation.isPresent()) {
                 return confirmRefusal(current, batch.getProducerId(), state, violation.get());
             }

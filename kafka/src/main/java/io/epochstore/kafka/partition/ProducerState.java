@@ -73,13 +73,16 @@ record ProducerState(long epoch, List<StoredBatch> batches) {
         int expectedSequence = batch.getProducerEpoch() > epoch
                 ? 0
                 : (batches.getLast().baseSequence() + batches.getLast().recordCount()) & Integer.MAX_VALUE;
-        boolean precedesOrigin = batches.isEmpty() || batches.getLast().receipt().baseOffset() < originOffset;
+        boolean precedesOrigin =
+                batches.isEmpty() || batches.getLast().receipt().baseOffset() < originOffset;
         boolean mayContinue = precedesOrigin && batch.getBaseSequence() > expectedSequence;
         if (batch.getBaseSequence() == expectedSequence || (mayContinue && isOldest)) {
             return Optional.empty();
         }
-        String message = "producer %d sent sequence %d; expected %d".formatted(batch.getProducerId(), batch.getBaseSequence(), expectedSequence);
-        return Optional.of(mayContinue ? new UnprovedSequenceException(message) : new OutOfOrderSequenceException(message));
+        String message = "producer %d sent sequence %d; expected %d"
+                .formatted(batch.getProducerId(), batch.getBaseSequence(), expectedSequence);
+        return Optional.of(
+                mayContinue ? new UnprovedSequenceException(message) : new OutOfOrderSequenceException(message));
     }
 
     ProducerState appendBatch(BatchView batch, AppendReceipt receipt) {

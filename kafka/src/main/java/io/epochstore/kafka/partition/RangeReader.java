@@ -1,16 +1,16 @@
 package io.epochstore.kafka.partition;
 
-import io.netty.buffer.ByteBuf;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import io.epochstore.core.api.Container;
-import org.apache.kafka.common.errors.CorruptRecordException;
-import io.grpc.Deadline;
-import java.time.Duration;
-import io.epochstore.runtime.Futures;
 import io.epochstore.core.api.RangeRead;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
+import io.grpc.Deadline;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** Waits for the container of one partition until a deadline, and then throws {@link TimeoutException}. */
@@ -21,9 +21,11 @@ record RangeReader(Partition partition, String tenant, Scheduler scheduler, Dead
             return;
         }
         Container container = partition.getContainer().withTenant(tenant);
-        try (RangeRead read = await(container.openUnconfirmedRead(segmentId, position, target.writableBytes()), RangeRead::close)) {
+        try (RangeRead read =
+                await(container.openUnconfirmedRead(segmentId, position, target.writableBytes()), RangeRead::close)) {
             while (target.isWritable()) {
-                ByteBuf part = await(read.readNext(), late -> late.ifPresent(ByteBuf::release)).orElseThrow(() -> newCorruption(position));
+                ByteBuf part = await(read.readNext(), late -> late.ifPresent(ByteBuf::release))
+                        .orElseThrow(() -> newCorruption(position));
                 target.writeBytes(part, part.readerIndex(), part.readableBytes());
                 part.release();
             }
@@ -35,8 +37,9 @@ record RangeReader(Partition partition, String tenant, Scheduler scheduler, Dead
     }
 
     CorruptRecordException newCorruption(long position) {
-        return new CorruptRecordException("segment %s has no valid batch at %d; it was changed by another API or a repair"
-                .formatted(partition.getSegmentName(), position));
+        return new CorruptRecordException(
+                "segment %s has no valid batch at %d; it was changed by another API or a repair"
+                        .formatted(partition.getSegmentName(), position));
     }
 
     private <T> T await(CompletableFuture<T> future, Consumer<T> releaseLateResult) {

@@ -1,24 +1,23 @@
 package io.epochstore.kafka.partition;
 
-import io.epochstore.server.memory.EvictingBudget.Account;
-import java.util.ArrayDeque;
-import io.netty.buffer.ByteBuf;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.kafka.batch.ChargedMemory;
-import java.util.concurrent.CompletableFuture;
-import io.grpc.Deadline;
-import java.util.Deque;
-import java.time.Duration;
 import io.epochstore.runtime.Environment;
-import io.epochstore.server.memory.EvictingBudget;
-import java.util.concurrent.Future;
 import io.epochstore.runtime.Futures;
+import io.epochstore.server.memory.EvictingBudget;
+import io.grpc.Deadline;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.epochstore.core.api.MemoryBudget;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes that one connection will probably fetch next. A consumer has one fetch in flight, so without them it would get one response for
@@ -72,7 +71,8 @@ public final class ReadAhead implements AutoCloseable {
     }
 
     /** Its cursor, its read and each copy hold a reference to {@code bytes}. */
-    private record Block(long position, ByteBuf bytes, int sizeBytes, EvictingBudget.Account account, CompletableFuture<Void> load) {
+    private record Block(
+            long position, ByteBuf bytes, int sizeBytes, EvictingBudget.Account account, CompletableFuture<Void> load) {
         long getEndPosition() {
             return position + sizeBytes;
         }
@@ -102,10 +102,14 @@ public final class ReadAhead implements AutoCloseable {
         boolean isFast = nowNanos - lastFetchNanos <= MAX_FETCH_INTERVAL.toNanos();
         lastFetchNanos = nowNanos;
         backlogs.forEach(backlog -> advanceCursor(backlog, nowNanos));
-        windowBytes = isFast && !closed ? Math.min(MAX_WINDOW_BYTES, Math.max(responseBytes, hasWaited ? 2 * windowBytes : windowBytes)) : 0;
+        windowBytes = isFast && !closed
+                ? Math.min(MAX_WINDOW_BYTES, Math.max(responseBytes, hasWaited ? 2 * windowBytes : windowBytes))
+                : 0;
         hasWaited = false;
         // A backlog that one fetch can take is most likely the tail, which is still in memory.
-        List<Backlog> candidates = backlogs.stream().filter(backlog -> backlog.fetchBytes() > 0 && backlog.getSizeBytes() > backlog.fetchBytes()).toList();
+        List<Backlog> candidates = backlogs.stream()
+                .filter(backlog -> backlog.fetchBytes() > 0 && backlog.getSizeBytes() > backlog.fetchBytes())
+                .toList();
         long roundBytes = candidates.stream().mapToLong(Backlog::fetchBytes).sum();
         for (Backlog backlog : candidates) {
             long aheadBytes = Math.max(MIN_BLOCK_BYTES, backlog.fetchBytes() * Math.max(1, windowBytes / roundBytes));
@@ -128,7 +132,9 @@ public final class ReadAhead implements AutoCloseable {
         try {
             long nextPosition = position;
             for (Block block : blocks) {
-                environment.scheduler().awaitCompletion(block.load(), Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS)));
+                environment
+                        .scheduler()
+                        .awaitCompletion(block.load(), Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS)));
                 if (block.load().state() != Future.State.SUCCESS) {
                     // The caller's own read reports the failure, if it lasts.
                     return;
@@ -145,10 +151,14 @@ public final class ReadAhead implements AutoCloseable {
 
     private synchronized List<Block> retainBlocks(long segmentId, long position, long endPosition) {
         Cursor cursor = cursorsBySegmentId.get(segmentId);
-        if (cursor == null || cursor.blocks.isEmpty() || cursor.blocks.getFirst().position() > position) {
+        if (cursor == null
+                || cursor.blocks.isEmpty()
+                || cursor.blocks.getFirst().position() > position) {
             return List.of();
         }
-        List<Block> blocks = cursor.blocks.stream().filter(block -> block.getEndPosition() > position && block.position() < endPosition).toList();
+        List<Block> blocks = cursor.blocks.stream()
+                .filter(block -> block.getEndPosition() > position && block.position() < endPosition)
+                .toList();
         for (Block block : blocks) {
             block.bytes().retain();
             hasWaited |= !block.load().isDone();
@@ -160,8 +170,10 @@ public final class ReadAhead implements AutoCloseable {
     private void advanceCursor(Backlog backlog, long nowNanos) {
         Cursor cursor = cursorsBySegmentId.get(backlog.state().segmentId());
         if (cursor != null) {
-            boolean hasGoneBack = !cursor.blocks.isEmpty() && cursor.blocks.getFirst().position() > backlog.position();
-            while (!cursor.blocks.isEmpty() && (hasGoneBack || cursor.blocks.getFirst().getEndPosition() <= backlog.position())) {
+            boolean hasGoneBack =
+                    !cursor.blocks.isEmpty() && cursor.blocks.getFirst().position() > backlog.position();
+            while (!cursor.blocks.isEmpty()
+                    && (hasGoneBack || cursor.blocks.getFirst().getEndPosition() <= backlog.position())) {
                 dropFirstBlock(cursor);
             }
             cursor.useNanos = nowNanos;
@@ -172,9 +184,12 @@ public final class ReadAhead implements AutoCloseable {
     private boolean extendCursor(Backlog backlog, long aheadBytes, long nowNanos) {
         long segmentId = backlog.state().segmentId();
         Cursor existing = cursorsBySegmentId.get(segmentId);
-        long position = existing == null || existing.blocks.isEmpty() ? backlog.position() : existing.blocks.getLast().getEndPosition();
+        long position = existing == null || existing.blocks.isEmpty()
+                ? backlog.position()
+                : existing.blocks.getLast().getEndPosition();
         long endPosition = backlog.state().tail().endPosition();
-        long blockBytes = Math.min(MAX_BLOCK_BYTES, Math.max(MIN_BLOCK_BYTES, Math.max(backlog.fetchBytes(), aheadBytes / 4)));
+        long blockBytes =
+                Math.min(MAX_BLOCK_BYTES, Math.max(MIN_BLOCK_BYTES, Math.max(backlog.fetchBytes(), aheadBytes / 4)));
         while (position < Math.min(endPosition, backlog.position() + aheadBytes)) {
             int sizeBytes = (int) Math.min(blockBytes, endPosition - position);
             if (heldBytes >= windowBytes || !getAccount().tryChargeSpare(sizeBytes)) {
@@ -190,10 +205,18 @@ public final class ReadAhead implements AutoCloseable {
     }
 
     private Block startBlock(Backlog backlog, long position, int sizeBytes) {
-        ByteBuf bytes = deliveries.allocator().directBuffer(sizeBytes, sizeBytes).retain();
+        ByteBuf bytes =
+                deliveries.allocator().directBuffer(sizeBytes, sizeBytes).retain();
         var reader = new RangeReader(
-                backlog.partition(), tenant, environment.scheduler(), Deadline.after(IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
-        CompletableFuture<Void> load = environment.scheduler().forkAction("kafka-read-ahead", () -> reader.fillBuffer(backlog.state().segmentId(), position, bytes));
+                backlog.partition(),
+                tenant,
+                environment.scheduler(),
+                Deadline.after(IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+        CompletableFuture<Void> load = environment
+                .scheduler()
+                .forkAction(
+                        "kafka-read-ahead",
+                        () -> reader.fillBuffer(backlog.state().segmentId(), position, bytes));
         var block = new Block(position, bytes, sizeBytes, getAccount(), load);
         Futures.addListener(load, block::release);
         return block;
@@ -202,8 +225,13 @@ public final class ReadAhead implements AutoCloseable {
     /** An eviction closes the account, so later reads get a new one. */
     private EvictingBudget.Account getAccount() {
         if (account == null) {
-            account = deliveries.account().getBudget().openAccount(
-                    tenant, MemoryBudget.Urgency.SPECULATIVE, () -> environment.scheduler().start("kafka-read-ahead", this::handleEviction));
+            account = deliveries
+                    .account()
+                    .getBudget()
+                    .openAccount(
+                            tenant,
+                            MemoryBudget.Urgency.SPECULATIVE,
+                            () -> environment.scheduler().start("kafka-read-ahead", this::handleEviction));
         }
         return account;
     }

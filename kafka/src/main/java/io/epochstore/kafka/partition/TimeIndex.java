@@ -1,5 +1,6 @@
 package io.epochstore.kafka.partition;
 
+import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeRange;
@@ -8,8 +9,6 @@ import io.epochstore.core.api.AttributeValue;
 import io.epochstore.kafka.batch.BatchView;
 import java.util.List;
 import java.util.stream.LongStream;
-
-import com.google.common.primitives.ImmutableLongArray;
 
 /**
  * The open buckets of a partition's index of timestamps. A <i>bucket</i> has the batches that start in one aligned range of positions, and
@@ -34,12 +33,19 @@ public record TimeIndex(long startPosition, long openPosition, ImmutableLongArra
      */
     record Bucket(long number, long maxTimestamp, long firstPosition) {
         static Bucket decode(Attribute entry) {
-            return new Bucket(-entry.key().index(), entry.value().getLong(0), entry.value().getLong(1));
+            return new Bucket(
+                    -entry.key().index(),
+                    entry.value().getLong(0),
+                    entry.value().getLong(1));
         }
     }
 
     static TimeIndex createEmpty(long startPosition) {
-        return new TimeIndex(startPosition, startPosition, ImmutableLongArray.copyOf(LongStream.generate(() -> BatchView.NO_TIMESTAMP).limit(LEVEL_COUNT)));
+        return new TimeIndex(
+                startPosition,
+                startPosition,
+                ImmutableLongArray.copyOf(
+                        LongStream.generate(() -> BatchView.NO_TIMESTAMP).limit(LEVEL_COUNT)));
     }
 
     static long getBucketNumber(int level, long position) {
@@ -73,7 +79,10 @@ public record TimeIndex(long startPosition, long openPosition, ImmutableLongArra
             }
             nextTimestamps.add(closes ? maxTimestamp : Math.max(maxTimestamp, open.maxTimestamp()));
         }
-        return new TimeIndex(startPosition, getBucketNumber(0, position) == getOpenBucket(0).number() ? openPosition : position, nextTimestamps.build());
+        return new TimeIndex(
+                startPosition,
+                getBucketNumber(0, position) == getOpenBucket(0).number() ? openPosition : position,
+                nextTimestamps.build());
     }
 
     private static int getShift(int level) {

@@ -56,9 +56,7 @@ public record ClusterMap(HostContext context) {
      */
     public Optional<Member> findOwner(String segmentName) {
         Assignment assignment = context.coordinator().getView().assignment();
-        long owner = assignment
-                .getContainers(getContainerId(segmentName))
-                .getOwner();
+        long owner = assignment.getContainers(getContainerId(segmentName)).getOwner();
         return assignment.getMembersList().stream()
                 .filter(entry -> entry.getLive() && entry.getMember().getIncarnation() == owner)
                 .map(MemberEntry::getMember)
@@ -66,7 +64,8 @@ public record ClusterMap(HostContext context) {
     }
 
     int getContainerId(String segmentName) {
-        return Routing.getContainerOfName(segmentName, context.coordinator().getView().assignment().getContainersCount());
+        return Routing.getContainerOfName(
+                segmentName, context.coordinator().getView().assignment().getContainersCount());
     }
 
     List<Integer> listLocalContainerIds() {

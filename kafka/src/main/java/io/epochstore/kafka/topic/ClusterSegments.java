@@ -1,21 +1,12 @@
 package io.epochstore.kafka.topic;
 
-import java.util.stream.Collectors;
-import io.epochstore.protocol.v1.ListRulesRequest;
-import io.epochstore.protocol.v1.ListRulesResponse;
-import io.epochstore.runtime.Parallel;
-import org.apache.kafka.common.errors.PolicyViolationException;
-import io.epochstore.protocol.v1.ProtectionServiceGrpc;
-import io.epochstore.protocol.Routing;
-import io.epochstore.protocol.v1.RuleDescription;
-import io.epochstore.core.api.SegmentRule;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.core.api.SegmentRule;
 import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.v1.AttributeEntry;
 import io.epochstore.protocol.v1.CreateSegmentRequest;
@@ -24,7 +15,11 @@ import io.epochstore.protocol.v1.DeleteSegmentResponse;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.GetSegmentInfoRequest;
+import io.epochstore.protocol.v1.ListRulesRequest;
+import io.epochstore.protocol.v1.ListRulesResponse;
+import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.RetentionLimits;
+import io.epochstore.protocol.v1.RuleDescription;
 import io.epochstore.protocol.v1.ScanAttributesRequest;
 import io.epochstore.protocol.v1.ScanAttributesResponse;
 import io.epochstore.protocol.v1.SegmentResponse;
@@ -32,6 +27,7 @@ import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SetRetentionRequest;
 import io.epochstore.protocol.v1.UpdateAttributesRequest;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.rpc.PeerChannelFactory;
@@ -56,6 +52,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /**
@@ -153,17 +151,24 @@ public final class ClusterSegments implements AutoCloseable {
 
     /** Throws {@link PolicyViolationException} if a legal hold selects any of the segments. */
     void checkNotHeld(List<String> names, Deadline deadline) {
-        List<List<String>> namesByContainer = List.copyOf(names.stream().collect(Collectors.groupingBy(cluster::getContainerId)).values());
+        List<List<String>> namesByContainer = List.copyOf(names.stream()
+                .collect(Collectors.groupingBy(cluster::getContainerId))
+                .values());
         Parallel.forEach(scheduler, "kafka-holds", MAX_CONCURRENT_LISTINGS, namesByContainer, localNames -> {
             ListRulesResponse response = callOwner(
                     localNames.getFirst(),
                     ProtectionServiceGrpc.getListRulesMethod(),
-                    ListRulesRequest.newBuilder().setContainerId(cluster.getContainerId(localNames.getFirst())).build(),
+                    ListRulesRequest.newBuilder()
+                            .setContainerId(cluster.getContainerId(localNames.getFirst()))
+                            .build(),
                     ListRulesResponse::getError,
                     deadline);
             checkResult(response.getError(), ErrorReason.ERROR_REASON_UNSPECIFIED);
             for (RuleDescription rule : response.getRulesList()) {
-                var key = new SegmentRule.Key(rule.getKey().getHoldName(), rule.getKey().getName(), rule.getKey().getIsPrefix());
+                var key = new SegmentRule.Key(
+                        rule.getKey().getHoldName(),
+                        rule.getKey().getName(),
+                        rule.getKey().getIsPrefix());
                 if (!key.holdName().isEmpty() && localNames.stream().anyMatch(key::selects)) {
                     throw new PolicyViolationException("a legal hold selects a partition of the topic");
                 }
@@ -241,7 +246,8 @@ public final class ClusterSegments implements AutoCloseable {
             ManagedChannel channel = channels.getUnchecked(address);
             CallOptions options = CallOptions.DEFAULT.withDeadline(
                     deadline.minimum(Deadline.after(attemptTimeout.toMillis(), TimeUnit.MILLISECONDS)));
-            ClientInterceptor credentials = method.equals(ProtectionServiceGrpc.getListRulesMethod()) ? nodeCredentials : segmentCredentials;
+            ClientInterceptor credentials =
+                    method.equals(ProtectionServiceGrpc.getListRulesMethod()) ? nodeCredentials : segmentCredentials;
             var result = new CompletableFuture<R>();
             ClientCalls.asyncUnaryCall(
                     credentials.interceptCall(method, options, channel), request, new ResultObserver<>(result));

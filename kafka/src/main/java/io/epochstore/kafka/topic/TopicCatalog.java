@@ -121,7 +121,11 @@ public final class TopicCatalog {
     /** Changes nothing if a partition is held. A hold that is set meanwhile keeps the topic in the state {@code DELETING}. */
     public void deleteTopic(String name, Deadline deadline) {
         Topic topic = requireTopic(name, deadline);
-        segments.checkNotHeld(IntStream.range(0, topic.partitionCount()).mapToObj(topic::getSegmentName).toList(), deadline);
+        segments.checkNotHeld(
+                IntStream.range(0, topic.partitionCount())
+                        .mapToObj(topic::getSegmentName)
+                        .toList(),
+                deadline);
         while (!replaceEntry(Optional.of(topic), topic.withState(Topic.State.DELETING), deadline)) {
             Topic current = readEntry(name, deadline).orElseThrow();
             if (current.serial() != topic.serial() || current.state() == Topic.State.DELETED) {

@@ -1,19 +1,17 @@
 package io.epochstore.kafka.wire;
 
-import io.epochstore.runtime.Environment;
-import io.epochstore.server.memory.EvictingBudget;
-import io.epochstore.kafka.partition.ProducerRetries;
-import io.epochstore.kafka.partition.ReadAhead;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochstore.kafka.batch.ChargedMemory;
+import io.epochstore.kafka.partition.ProducerRetries;
+import io.epochstore.kafka.partition.ReadAhead;
 import io.epochstore.protocol.UserText;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
-import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.listener.ExtensionConnection;
 import io.epochstore.server.memory.CallMemory;
+import io.epochstore.server.memory.EvictingBudget;
 import io.epochstore.server.metrics.LogRateLimiter;
 import io.epochstore.server.metrics.NodeMetrics;
 import io.epochstore.server.rpc.append.AppendMethod;
@@ -118,8 +116,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         this.handshake = new Handshake(connection);
         this.inputMemory =
                 new ChargedMemory(channel.alloc(), connection.getMemory().getAnonymousAccount());
-        this.requestExecutor =
-                MoreExecutors.newSequentialExecutor(task -> services.environment().scheduler().start("kafka-request", task));
+        this.requestExecutor = MoreExecutors.newSequentialExecutor(
+                task -> services.environment().scheduler().start("kafka-request", task));
     }
 
     /** Returns the handler of a new connection. */

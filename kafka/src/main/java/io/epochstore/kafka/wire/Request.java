@@ -1,11 +1,8 @@
 package io.epochstore.kafka.wire;
 
 import com.google.common.base.Ascii;
-import java.util.function.Supplier;
-
-import io.epochstore.server.listener.AuditLog;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.server.listener.AuditLog;
 import io.epochstore.server.security.Permission;
 import io.netty.buffer.ByteBuf;
 import java.util.Queue;
@@ -13,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Readable;
 import org.apache.kafka.common.record.internal.BaseRecords;
@@ -161,7 +159,10 @@ public final class Request {
     }
 
     private AuditLog.Call recordAuditedCall(Object item) {
-        return session.auditLog().recordCall("Kafka/" + getApi().getName(), AuditLog.quoteText(Ascii.truncate(item.toString(), MAX_AUDITED_LENGTH, "...")));
+        return session.auditLog()
+                .recordCall(
+                        "Kafka/" + getApi().getName(),
+                        AuditLog.quoteText(Ascii.truncate(item.toString(), MAX_AUDITED_LENGTH, "...")));
     }
 
     private static String describeFailure(RuntimeException failure) {

@@ -1,11 +1,9 @@
 package io.epochstore.kafka.wire;
 
+import io.epochstore.kafka.batch.ChargedMemory;
 import io.epochstore.kafka.partition.ProducerRetries;
 import io.epochstore.kafka.partition.ReadAhead;
-
 import io.epochstore.server.listener.AuditLog;
-
-import io.epochstore.kafka.batch.ChargedMemory;
 import io.epochstore.server.memory.AppendWindow;
 import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;

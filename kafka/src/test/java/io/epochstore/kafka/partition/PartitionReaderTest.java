@@ -1,46 +1,46 @@
 package io.epochstore.kafka.partition;
 
-import java.util.ArrayList;
-import io.epochstore.core.api.AttributeKey;
-import io.epochstore.core.api.AttributeValue;
-import io.epochstore.kafka.batch.BatchView;
-import io.epochstore.core.format.layout.BucketDirectory;
-import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
-import com.google.common.cache.CacheBuilder;
-import io.epochstore.kafka.batch.ChargedMemory;
-import io.epochstore.core.format.layout.ClusterRecord;
-import org.apache.kafka.common.compress.Compression;
-import java.util.function.Consumer;
-import io.epochstore.core.api.Container;
-import io.epochstore.core.container.ContainerConfig;
-import io.epochstore.core.container.ContainerRuntime;
-import io.grpc.Deadline;
-import java.time.Duration;
-import io.epochstore.runtime.Environment;
-import io.epochstore.server.memory.EvictingBudget;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.epochstore.core.api.MemoryBudget;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import java.util.Random;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import com.google.common.reflect.Reflection;
-import io.epochstore.runtime.Scheduler;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import io.epochstore.simulator.SimulatedObjectStore;
-import io.epochstore.simulator.Simulation;
-import io.epochstore.core.api.TakeoverHint;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import io.epochstore.simulator.TrackingAllocator;
-import java.util.UUID;
-import io.epochstore.core.witness.Witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.reflect.Reflection;
+import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeUpdate;
+import io.epochstore.core.api.AttributeValue;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.container.ContainerConfig;
+import io.epochstore.core.container.ContainerRuntime;
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.witness.Witness;
+import io.epochstore.kafka.batch.BatchView;
+import io.epochstore.kafka.batch.ChargedMemory;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.memory.EvictingBudget;
+import io.epochstore.simulator.SimulatedObjectStore;
+import io.epochstore.simulator.Simulation;
+import io.epochstore.simulator.TrackingAllocator;
+import io.grpc.Deadline;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
 
 /** Lookups by time and sequential fetches on a real container in the deterministic simulator. */
 class PartitionReaderTest {
@@ -61,10 +61,14 @@ class PartitionReaderTest {
             assertThat(run.positions.getLast()).isGreaterThan(128L << 20);
             for (int startOffset : new int[] {0, 5, 6, 7, 400, 501, 899}) {
                 run.scheduler.await(run.container.truncateSegment(run.segmentId, run.positions.get(startOffset)));
-                for (long timestamp : LongStream.concat(random.longs(30, 0, 9400), LongStream.of(0, FAR_FUTURE, FAR_FUTURE + 1)).toArray()) {
+                for (long timestamp : LongStream.concat(
+                                random.longs(30, 0, 9400), LongStream.of(0, FAR_FUTURE, FAR_FUTURE + 1))
+                        .toArray()) {
                     run.readBytes = 0;
                     run.assertLookup(startOffset, timestamp);
-                    assertThat(run.readBytes).as("bytes read for timestamp %d", timestamp).isLessThan(2 << 20);
+                    assertThat(run.readBytes)
+                            .as("bytes read for timestamp %d", timestamp)
+                            .isLessThan(2 << 20);
                 }
             }
         });
@@ -75,12 +79,22 @@ class PartitionReaderTest {
         runScenario(run -> {
             IntStream.range(0, 20).forEach(index -> run.appendBatch(10L * index, 100_000));
             PartitionTail tail = run.scheduler.await(run.partition.readState()).tail();
-            run.scheduler.await(run.container.updateAttributes(run.segmentId, new AttributeUpdate(
-                    List.of(),
-                    List.of(TimeIndex.getEntryRange(0, 0, 1000)),
-                    List.of(
-                            new AttributeUpdate.Put(PartitionTail.KEY, AttributeValue.ofLongs(tail.endOffset(), tail.endPosition(), tail.maxTimestamp(), tail.indexedPosition())),
-                            new AttributeUpdate.Put(new AttributeKey(PartitionTail.FORMAT_6_TIME_NAMESPACE, 90), AttributeValue.ofLongs(run.positions.get(10)))))));
+            run.scheduler.await(run.container.updateAttributes(
+                    run.segmentId,
+                    new AttributeUpdate(
+                            List.of(),
+                            List.of(TimeIndex.getEntryRange(0, 0, 1000)),
+                            List.of(
+                                    new AttributeUpdate.Put(
+                                            PartitionTail.KEY,
+                                            AttributeValue.ofLongs(
+                                                    tail.endOffset(),
+                                                    tail.endPosition(),
+                                                    tail.maxTimestamp(),
+                                                    tail.indexedPosition())),
+                                    new AttributeUpdate.Put(
+                                            new AttributeKey(PartitionTail.FORMAT_6_TIME_NAMESPACE, 90),
+                                            AttributeValue.ofLongs(run.positions.get(10)))))));
             run.partition = run.openPartition();
             IntStream.range(20, 40).forEach(index -> run.appendBatch(10L * index, 100_000));
 
@@ -96,7 +110,8 @@ class PartitionReaderTest {
             long startNanos = run.environment.clock().nanoTime();
             run.fetchBatches(0, 300);
 
-            assertThat(Duration.ofNanos(run.environment.clock().nanoTime() - startNanos)).isLessThan(READ_LATENCY.multipliedBy(20));
+            assertThat(Duration.ofNanos(run.environment.clock().nanoTime() - startNanos))
+                    .isLessThan(READ_LATENCY.multipliedBy(20));
             assertThat(run.readBytes).isLessThan(run.positions.getLast() + 5 * FETCH_BYTES);
         });
     }
@@ -110,7 +125,8 @@ class PartitionReaderTest {
             run.scheduler.sleep(Duration.ofMillis(2500));
             assertThat(run.budgetMemory.getUsedBytes()).isGreaterThan(16 << 20);
             EvictingBudget.Account other = run.budget.openAccount("other", MemoryBudget.Urgency.INTERACTIVE, () -> {});
-            assertThat(other.tryCharge(run.budgetMemory.getCapacityBytes() - run.budgetMemory.getUsedBytes())).isTrue();
+            assertThat(other.tryCharge(run.budgetMemory.getCapacityBytes() - run.budgetMemory.getUsedBytes()))
+                    .isTrue();
             other.close();
 
             run.fetchBatches(60, 120);
@@ -155,14 +171,21 @@ class PartitionReaderTest {
         Run(Simulation simulation, Environment environment) {
             this.environment = environment;
             scheduler = environment.scheduler();
-            budget = new EvictingBudget("deliveries", budgetMemory, Duration.ofSeconds(2), environment.clock()::nanoTime);
-            memory = new ChargedMemory(allocator, budget.openAccount("tenant", MemoryBudget.Urgency.INTERACTIVE, () -> {}));
+            budget = new EvictingBudget(
+                    "deliveries", budgetMemory, Duration.ofSeconds(2), environment.clock()::nanoTime);
+            memory = new ChargedMemory(
+                    allocator, budget.openAccount("tenant", MemoryBudget.Urgency.INTERACTIVE, () -> {}));
             readAhead = new ReadAhead(memory, "tenant", environment);
-            var buckets = BucketDirectory.ofSingleBucket(new SimulatedObjectStore(simulation).connect("node", environment, allocator));
+            var buckets = BucketDirectory.ofSingleBucket(
+                    new SimulatedObjectStore(simulation).connect("node", environment, allocator));
             var cluster = new ClusterRecord(new UUID(1, 2), 1, List.of("bucket"));
-            container = new ContainerRuntime(environment, buckets, Witness.NONE, allocator, cluster, "node", ContainerConfig.DEFAULT).createContainer(0);
+            container = new ContainerRuntime(
+                            environment, buckets, Witness.NONE, allocator, cluster, "node", ContainerConfig.DEFAULT)
+                    .createContainer(0);
             scheduler.await(container.open(TakeoverHint.NONE));
-            segmentId = scheduler.await(container.createSegment(SEGMENT_NAME, RetentionPolicy.KEEP_ALL, 0)).segmentId();
+            segmentId = scheduler
+                    .await(container.createSegment(SEGMENT_NAME, RetentionPolicy.KEEP_ALL, 0))
+                    .segmentId();
             partition = openPartition();
         }
 
@@ -175,38 +198,55 @@ class PartitionReaderTest {
                 }
                 return method.getName().equals("withTenant") ? proxy : method.invoke(container, arguments);
             });
-            return new Partition(observed, SEGMENT_NAME, environment, CacheBuilder.newBuilder().build());
+            return new Partition(
+                    observed,
+                    SEGMENT_NAME,
+                    environment,
+                    CacheBuilder.newBuilder().build());
         }
 
         void appendBatch(long timestamp, int valueBytes) {
-            ByteBuffer bytes = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(timestamp, new byte[valueBytes])).buffer();
+            ByteBuffer bytes = MemoryRecords.withRecords(
+                            Compression.NONE, new SimpleRecord(timestamp, new byte[valueBytes]))
+                    .buffer();
             positions.add(positions.getLast() + bytes.remaining());
             timestamps.add(timestamp);
             ByteBuf buffer = allocator.buffer(bytes.remaining()).writeBytes(bytes);
-            scheduler.await(partition.getWriter().appendBatch(new BatchView(buffer, 0), /* isOldest= */ false, buffer::release));
+            scheduler.await(partition
+                    .getWriter()
+                    .appendBatch(new BatchView(buffer, 0), /* isOldest= */ false, buffer::release));
         }
 
         void assertLookup(int startOffset, long timestamp) {
             assertThat(openReader().findOffsetByTime(timestamp).map(PartitionReader.TimestampedOffset::offset))
                     .as("offset of timestamp %d after %d", timestamp, startOffset)
-                    .isEqualTo(IntStream.range(startOffset, timestamps.size()).filter(offset -> timestamps.get(offset) >= timestamp).mapToObj(Long::valueOf).findFirst());
+                    .isEqualTo(IntStream.range(startOffset, timestamps.size())
+                            .filter(offset -> timestamps.get(offset) >= timestamp)
+                            .mapToObj(Long::valueOf)
+                            .findFirst());
         }
 
         void fetchBatches(long startOffset, long endOffset) {
             Partition.State state = scheduler.await(partition.readState());
             for (long offset = startOffset; offset < endOffset; ) {
-                PartitionReader.Batches batches = openReader().readBatches(state, offset, FETCH_BYTES, /* mayExceedLimit= */ true);
-                for (RecordBatch batch : MemoryRecords.readableRecords(batches.bytes().nioBuffer().slice()).batches()) {
+                PartitionReader.Batches batches =
+                        openReader().readBatches(state, offset, FETCH_BYTES, /* mayExceedLimit= */ true);
+                for (RecordBatch batch : MemoryRecords.readableRecords(
+                                batches.bytes().nioBuffer().slice())
+                        .batches()) {
                     batch.ensureValid();
                     assertThat(batch.baseOffset()).isEqualTo(offset++);
                 }
-                readAhead.planReads(List.of(new ReadAhead.Backlog(partition, state, batches.endPosition(), FETCH_BYTES)), batches.bytes().readableBytes());
+                readAhead.planReads(
+                        List.of(new ReadAhead.Backlog(partition, state, batches.endPosition(), FETCH_BYTES)),
+                        batches.bytes().readableBytes());
                 memory.releaseBuffer(batches.bytes());
             }
         }
 
         private PartitionReader openReader() {
-            return new PartitionReader(partition, "tenant", memory, readAhead, scheduler, Deadline.after(1, TimeUnit.DAYS));
+            return new PartitionReader(
+                    partition, "tenant", memory, readAhead, scheduler, Deadline.after(1, TimeUnit.DAYS));
         }
     }
 }

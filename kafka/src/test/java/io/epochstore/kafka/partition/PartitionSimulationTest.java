@@ -45,7 +45,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -238,21 +237,33 @@ class PartitionSimulationTest {
                     .buffer();
             ByteBuf buffer = allocator.buffer(bytes.remaining()).writeBytes(bytes);
             unreleasedBatchCount++;
-            return partition.getWriter().appendBatch(new BatchView(buffer, 0), /* isOldest= */ false, () -> {
-                unreleasedBatchCount--;
-                buffer.release();
-            });
+            return partition
+                    .getWriter()
+                    .appendBatch(
+                            new BatchView(buffer, 0),
+                            /* isOldest= */ false,
+                            () -> {
+                                unreleasedBatchCount--;
+                                buffer.release();
+                            });
         }
 
         /** Reads from the middle of each batch, so that each read needs the index. */
         private void assertStoredBatches() {
             Partition partition = partitions.getLast();
-            var reader = new PartitionReader(partition, "tenant", memory, new ReadAhead(memory, "tenant", environment), scheduler, Deadline.after(1, TimeUnit.DAYS));
+            var reader = new PartitionReader(
+                    partition,
+                    "tenant",
+                    memory,
+                    new ReadAhead(memory, "tenant", environment),
+                    scheduler,
+                    Deadline.after(1, TimeUnit.DAYS));
             Partition.State state = scheduler.await(partition.readState());
             assertThat(reader.findEndOffset()).isEqualTo(2 * PRODUCER_COUNT * BATCH_COUNT);
             assertThat(acknowledgedBatches).hasSize(PRODUCER_COUNT * BATCH_COUNT);
             acknowledgedBatches.forEach((offset, expectedBatch) -> {
-                ByteBuf bytes = reader.readBatches(state, offset + 1, 0, /* mayExceedLimit= */ true).bytes();
+                ByteBuf bytes = reader.readBatches(state, offset + 1, 0, /* mayExceedLimit= */ true)
+                        .bytes();
                 var batch = new BatchView(bytes, 0);
                 assertThat(batch.getBaseOffset()).isEqualTo(offset);
                 assertThat(batch.getProducerId() + "/" + batch.getBaseSequence())

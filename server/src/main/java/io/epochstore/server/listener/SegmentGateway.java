@@ -163,9 +163,12 @@ public final class SegmentGateway {
         Permission clusterPermission =
                 Objects.requireNonNullElse(CLUSTER_PERMISSIONS.get(methodName), Permission.ADMINISTER);
         // A node reads the holds before it deletes a Kafka topic.
-        boolean isNodeLookup = methodName.equals(ProtectionServiceGrpc.getListRulesMethod().getFullMethodName())
-                && caller.hasClusterPermission(Permission.COORDINATE);
-        return isNodeLookup || caller.hasClusterPermission(clusterPermission) ? Optional.of(NameScope.ALL) : Optional.empty();
+        boolean isNodeLookup =
+                methodName.equals(ProtectionServiceGrpc.getListRulesMethod().getFullMethodName())
+                        && caller.hasClusterPermission(Permission.COORDINATE);
+        return isNodeLookup || caller.hasClusterPermission(clusterPermission)
+                ? Optional.of(NameScope.ALL)
+                : Optional.empty();
     }
 
     /** Returns whether {@code method} requires {@link Permission#ADMINISTER} to change something, or seals a segment for good. */
