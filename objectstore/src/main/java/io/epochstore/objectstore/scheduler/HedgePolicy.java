@@ -67,7 +67,7 @@ final class HedgePolicy {
         MovingMedian latency = getLatency(request);
         long delayNanos = Math.max(
                 getBudget(request).minDelayNanos,
-                latency.sampleCount == 0 ? INITIAL_DELAY_NANOS : MEDIAN_MULTIPLE * latency.median);
+                latency.isEmpty() ? INITIAL_DELAY_NANOS : MEDIAN_MULTIPLE * latency.getMedian());
         // Few requests are already late, and they decide the tail latency.
         return request.inFlightCount > 1 || request.transientFailureCount > 0 ? delayNanos / 2 : delayNanos;
     }
@@ -102,7 +102,7 @@ final class HedgePolicy {
             createAnswerNanos = nowNanos;
         }
         if (isHedgeable(request) && !attempt.probesFirst()) {
-            getLatency(request).addSample(nowNanos - attempt.startNanos());
+            getLatency(request).addSample(attempt.getArrivalNanos(nowNanos) - attempt.startNanos());
             Budget budget = getBudget(request);
             long earnedBytes = (long) (budget.copyFraction * (REQUEST_COST_BYTES + request.sizeBytes));
             budget.balanceBytes = Math.min(budget.maxBalanceBytes, budget.balanceBytes + earnedBytes);
@@ -143,25 +143,6 @@ final class HedgePolicy {
             this.copyFraction = copyFraction;
             this.maxBalanceBytes = maxBalanceBytes;
             this.balanceBytes = maxBalanceBytes;
-        }
-    }
-
-    /** The median of the latest samples. */
-    private static final class MovingMedian {
-        private static final int WINDOW_SAMPLES = 32;
-        private static final int UPDATE_INTERVAL_SAMPLES = 8;
-
-        private final long[] samples = new long[WINDOW_SAMPLES];
-        long sampleCount;
-        long median;
-
-        void addSample(long sample) {
-            samples[(int) (sampleCount++ % WINDOW_SAMPLES)] = sample;
-            if (sampleCount < UPDATE_INTERVAL_SAMPLES || sampleCount % UPDATE_INTERVAL_SAMPLES == 0) {
-                long[] sorted = Arrays.copyOf(samples, (int) Math.min(sampleCount, WINDOW_SAMPLES));
-                Arrays.sort(sorted);
-                median = sorted[(sorted.length - 1) / 2];
-            }
         }
     }
 }

@@ -47,6 +47,7 @@ public final class StoreSession extends ForwardingObjectStore {
     final Set<RequestClass> promotedClasses = EnumSet.noneOf(RequestClass.class);
     final Multiset<RequestClass> inFlight = EnumMultiset.create(RequestClass.class);
     boolean hasPermit;
+    long answeredLogPutCount;
     volatile boolean closed;
 
     private final Environment environment;

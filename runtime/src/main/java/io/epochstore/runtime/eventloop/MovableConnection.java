@@ -47,7 +47,6 @@ public final class MovableConnection implements Executor {
             if (tickReader == null && channel.isOpen() && channel instanceof EpollSocketChannel socket) {
                 var reader = new TickReader(socket);
                 tickReader = reader;
-                channel.pipeline().addFirst(reader);
                 currentLoop.getTickReaders().add(reader);
                 channel.closeFuture()
                         .addListener(
@@ -89,7 +88,7 @@ public final class MovableConnection implements Executor {
     private void moveChannel(MeteredEventLoop target, Runnable onMoved) {
         TickReader reader = tickReader;
         if (reader != null) {
-            reader.setDeferred(false);
+            reader.resumeReadingOnArrival();
             currentLoop.getTickReaders().remove(reader);
         }
         channel.deregister()

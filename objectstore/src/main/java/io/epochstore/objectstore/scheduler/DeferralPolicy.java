@@ -1,0 +1,56 @@
+package io.epochstore.objectstore.scheduler;
+
+import java.time.Duration;
+
+/**
+ * Decides how long a response may stay unread, so that one wake-up reads several. Not thread-safe.
+ *
+ * <p>The delay ends when about nine in ten such responses have arrived. It thus raises the median latency of appends, and
+ * not their tail. Takeovers, reads and requests to a fast bucket are never delayed. See journal/polling.md.
+ */
+final class DeferralPolicy {
+    private static final double MEDIAN_MULTIPLE = 1.6;
+
+    /** Below this median latency, the wait for a pass would be a large part of a request's time. */
+    private static final long MIN_MEDIAN_NANOS = Duration.ofMillis(25).toNanos();
+
+    /** A degraded store is slow enough by itself. */
+    private static final long MAX_DELAY_NANOS = Duration.ofMillis(130).toNanos();
+
+    /** The first log PUTs of a session carry the appends that its takeover has delayed. */
+    private static final int URGENT_LOG_PUT_COUNT = 8;
+
+    private final MovingMedian logLatency = new MovingMedian();
+    private final MovingMedian backgroundLatency = new MovingMedian();
+
+    /** Returns the delay for the next attempt of {@code request}, or 0 if its response is urgent. */
+    long getDelayNanos(Request<?> request) {
+        if (io.epochstore.runtime.Experiments.DEFER == 0) {
+            return 0;
+        }
+        boolean deferrable = request.isLogPut() ? request.session.answeredLogPutCount >= URGENT_LOG_PUT_COUNT : isBackground(request);
+        if (!deferrable || request.inFlightCount > 0 || request.failureCount > 0) {
+            return 0;
+        }
+        long medianNanos = (request.isLogPut() ? logLatency : backgroundLatency).getMedian();
+        return medianNanos < MIN_MEDIAN_NANOS ? 0 : Math.min(MAX_DELAY_NANOS, (long) (MEDIAN_MULTIPLE * medianNanos));
+    }
+
+    void recordAnswer(Attempt<?> attempt, long nowNanos) {
+        Request<?> request = attempt.request();
+        long latencyNanos = attempt.getArrivalNanos(nowNanos) - attempt.startNanos();
+        if (request.isLogPut()) {
+            request.session.answeredLogPutCount++;
+            logLatency.addSample(latencyNanos);
+        } else if (isBackground(request)) {
+            backgroundLatency.addSample(latencyNanos);
+        }
+    }
+
+    private static boolean isBackground(Request<?> request) {
+        return switch (request.getEffectiveClass()) {
+            case CHECKPOINT, COMPACTION, MAINTENANCE -> true;
+            case APPEND, PROMOTED, TAKEOVER, QUERY, BULK_READ -> false;
+        };
+    }
+}
