@@ -13,7 +13,7 @@ Three runs of `fleet-slice` at each commit alternated on an idle 32-core machine
 The median node CPU time rose by 23%, which is 16 CPU-seconds or about 0.06 cores for each node. ZooKeeper's CPU time is not included. The median latency rose by
 2 to 3 ms. Each commit now waits for a write to ZooKeeper, which here is one server on the same machine; an ensemble across zones will take longer.
 
-The rise is **not attributed**. These candidates were not measured alone on this machine:
+A [later profile](polling.md#the-account) attributes the rise to the witness. These candidates were not measured alone on this machine:
 
 - The ZooKeeper client's threads and wake-ups for each batch of the [witness](witness.md).
 - The [probes](active-probes.md), whose cost does not depend on the load.

@@ -83,3 +83,17 @@ The parallel collector stays. The serial one gained 2% on the quarter of `small-
 
 `AlwaysPreTouch`, [since deleted](cpu-account.md#jvm-options), moves the heap's page faults to start-up, for virtual machines on which they cost seconds per GB. It makes about
 300 MB resident that a lightly loaded node would not use. Its own gain was not measured.
+
+## More compilation in advance
+
+A node spends about a tenth of a 40 s run in its compilers, and another tenth in the interpreter and in unoptimized code. Training with a tenth of the compilation thresholds
+makes a node compile more methods while it starts. Each cell has three runs of the lean quarter slice of [polling.md](polling.md), in MB per CPU-second.
+
+| Inlining limits | Default training | Training with `CompileThresholdScaling=0.1` |
+|---|---|---|
+| **50, 500, 5** | 178, 195, 207 | 160, 177, 181 |
+| The same, with four times the thresholds in the node | | 149, 174, 175 |
+| 120, 1000, 9 | 170, 187, 190 | 156, 173, 177 |
+| JVM defaults | | 132, 141, 143 |
+
+Every variant is worse, and the lower thresholds add 10 CPU-seconds to the start. The time of the loops and carriers rose too, probably because short profiles give worse code.

@@ -50,10 +50,6 @@ public final class SystemEnvironment {
     private record VirtualThreadScheduler(ScheduledExecutorService pool, ThreadFactory threads) implements Scheduler {
         @Override
         public void start(String name, Runnable task) {
-            if (Experiments.LOOP_TASKS != 0 && pool instanceof TickInput) {
-                new LoopTask(pool, ForkJoinPool.commonPool(), name).start(task);
-                return;
-            }
             Thread thread = threads.newThread(task);
             thread.setName(name);
             thread.start();
@@ -61,18 +57,11 @@ public final class SystemEnvironment {
 
         @Override
         public boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
-            if (LoopTaskHolder.isBound()) {
-                return LoopTask.CURRENT.get().await(future, TimeUnit.NANOSECONDS.convert(timeout));
-            }
             return block(() -> future.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS));
         }
 
         @Override
         public void awaitCompletion(CompletableFuture<?> future) {
-            if (LoopTaskHolder.isBound()) {
-                LoopTask.CURRENT.get().await(future, Long.MAX_VALUE);
-                return;
-            }
             block(future::get);
         }
 
@@ -104,12 +93,6 @@ public final class SystemEnvironment {
                 Thread.currentThread().interrupt();
                 throw new CancellationException("thread was interrupted");
             }
-        }
-    }
-
-    private static final class LoopTaskHolder {
-        static boolean isBound() {
-            return Experiments.LOOP_TASKS != 0 && Thread.currentThread().isVirtual() && Thread.class.getModule().isOpen("java.lang", LoopTaskHolder.class.getModule()) && LoopTask.CURRENT.isBound();
         }
     }
 

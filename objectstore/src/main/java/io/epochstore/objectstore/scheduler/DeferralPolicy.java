@@ -1,5 +1,6 @@
 package io.epochstore.objectstore.scheduler;
 
+import io.epochstore.runtime.eventloop.ResponseReader;
 import java.time.Duration;
 
 /**
@@ -24,16 +25,22 @@ final class DeferralPolicy {
     private final MovingMedian backgroundLatency = new MovingMedian();
 
     /** Returns the delay for the next attempt of {@code request}, or 0 if its response is urgent. */
-    long getDelayNanos(Request<?> request) {
-        if (io.epochstore.runtime.Experiments.DEFER == 0) {
-            return 0;
-        }
-        boolean deferrable = request.isLogPut() ? request.session.answeredLogPutCount >= URGENT_LOG_PUT_COUNT : isBackground(request);
-        if (!deferrable || request.inFlightCount > 0 || request.failureCount > 0) {
+    long getDelayNanos(Request<?> request, HedgePolicy hedges) {
+        boolean deferrable = request.isLogPut()
+                ? request.session.answeredLogPutCount >= URGENT_LOG_PUT_COUNT
+                : isBackground(request);
+        if (!deferrable || !request.session.defersResponses || request.inFlightCount > 0 || request.failureCount > 0) {
             return 0;
         }
         long medianNanos = (request.isLogPut() ? logLatency : backgroundLatency).getMedian();
-        return medianNanos < MIN_MEDIAN_NANOS ? 0 : Math.min(MAX_DELAY_NANOS, (long) (MEDIAN_MULTIPLE * medianNanos));
+        if (medianNanos < MIN_MEDIAN_NANOS) {
+            return 0;
+        }
+        long delayNanos = Math.min(MAX_DELAY_NANOS, (long) (MEDIAN_MULTIPLE * medianNanos));
+        // A response that has arrived must not cause a copy.
+        return hedges.allowsCopy(request)
+                ? Math.clamp(hedges.getDelayNanos(request) - ResponseReader.PASS_INTERVAL.toNanos(), 0, delayNanos)
+                : delayNanos;
     }
 
     void recordAnswer(Attempt<?> attempt, long nowNanos) {

@@ -41,6 +41,7 @@ public final class StoreSession extends ForwardingObjectStore {
 
     final StoreScheduler scheduler;
     final RetryPolicy retries;
+    final boolean defersResponses;
 
     // Changed only under the scheduler's lock.
     final Set<Request<?>> requests = new LinkedHashSet<>();
@@ -54,14 +55,20 @@ public final class StoreSession extends ForwardingObjectStore {
     private final AtomicLong attemptCount = new AtomicLong();
     private final AtomicLong listAttemptCount = new AtomicLong();
 
-    StoreSession(StoreScheduler scheduler, ObjectStore bucket, Environment environment, RetryPolicy retries) {
+    StoreSession(
+            StoreScheduler scheduler,
+            ObjectStore bucket,
+            Environment environment,
+            RetryPolicy retries,
+            boolean defersResponses) {
         super(bucket);
+        this.defersResponses = defersResponses;
         this.scheduler = scheduler;
         this.environment = environment;
         this.retries = retries;
     }
 
-    /** Returns the only session of a new scheduler that does not hedge, for a command or for a node's rare requests. */
+    /** Returns the only session of a new scheduler that neither hedges nor defers responses, for a command or for a node's rare requests. */
     public static StoreSession openStandalone(ObjectStore store, Environment environment, RetryPolicy retries) {
         return openStandalone(store, environment, retries, DEFAULT_STANDALONE_CONNECTIONS);
     }
@@ -70,7 +77,8 @@ public final class StoreSession extends ForwardingObjectStore {
     public static StoreSession openStandalone(
             ObjectStore store, Environment environment, RetryPolicy retries, int maxConnections) {
         int bucketConnections = BucketLimits.computeBucketConnections(maxConnections);
-        return new StoreScheduler(store, environment, () -> bucketConnections, HedgePolicy.NEVER).openSession(retries);
+        var scheduler = new StoreScheduler(store, environment, () -> bucketConnections, HedgePolicy.NEVER);
+        return new StoreSession(scheduler, store, environment, retries, /* defersResponses= */ false);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.epochstore.objectstore.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpServer;
@@ -16,6 +17,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.BufferedReader;
@@ -41,6 +43,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
@@ -101,6 +104,37 @@ class HttpTransportTest {
             body.addComponent(/* increaseWriterIndex= */ true, component);
         }
         assertEcho("/fixed", body);
+    }
+
+    @Test
+    void deferredResponsesArriveWholeAndReportTheirWait() throws IOException {
+        assumeTrue(Epoll.isAvailable());
+        startEchoServer(HttpServer.create());
+        connect("http://127.0.0.1:" + server.getAddress().getPort(), LONG_TIMEOUT);
+        byte[] bytes = {1, 2, 3};
+        long unreadNanos = 0;
+        // A connection's first response is urgent, and so are those of a loop that has just been busy.
+        for (int round = 0; round < 20 && unreadNanos < TimeUnit.MILLISECONDS.toNanos(100); round++) {
+            List<ResponseDeferral> deferrals = Stream.generate(
+                            () -> new ResponseDeferral(TimeUnit.MILLISECONDS.toNanos(300)))
+                    .limit(3)
+                    .toList();
+            var responses = eventLoops
+                    .submit(() -> deferrals.stream()
+                            .map(deferral -> deferral.applyTo(() -> transport.send(
+                                    new RequestHead(HttpMethod.PUT, "/fixed", ""), Unpooled.wrappedBuffer(bytes))))
+                            .toList())
+                    .syncUninterruptibly()
+                    .getNow();
+            for (var pending : responses) {
+                FullHttpResponse response = HttpTransport.awaitResponse(pending);
+                assertThat(ByteBufUtil.getBytes(response.content())).isEqualTo(bytes);
+                response.release();
+            }
+            unreadNanos = deferrals.getFirst().getUnreadNanos();
+        }
+        assertThat(Duration.ofNanos(unreadNanos)).isGreaterThanOrEqualTo(Duration.ofMillis(100));
+        assertEcho("/fixed", 1000);
     }
 
     @Test

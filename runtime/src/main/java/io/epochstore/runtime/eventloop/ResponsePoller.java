@@ -1,21 +1,20 @@
 package io.epochstore.runtime.eventloop;
 
+import static io.epochstore.runtime.eventloop.ResponseReader.PASS_INTERVAL;
+
 import io.netty.util.concurrent.ScheduledFuture;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one loop's deferrable responses in passes, at multiples of {@link #PASS_INTERVAL}. Confined to that loop.
+ * Reads one loop's deferrable responses in passes, at multiples of {@link ResponseReader#PASS_INTERVAL}. Confined to that loop.
  *
  * <p>A pass is scheduled only if it replaces several wake-ups. So a busy loop, a single request and the last few overdue ones are
  * read on arrival. See journal/polling.md.
  */
 final class ResponsePoller {
-    static final Duration PASS_INTERVAL = Duration.ofMillis(20);
-
     private static final int MIN_PENDING_COUNT = 2;
     private static final int MIN_OVERDUE_COUNT = 4;
 
@@ -27,10 +26,6 @@ final class ResponsePoller {
 
     ResponsePoller(MeteredEventLoop loop) {
         this.loop = loop;
-    }
-
-    long getTimeNanos() {
-        return System.nanoTime();
     }
 
     void addReader(ResponseReader reader) {
@@ -54,12 +49,13 @@ final class ResponsePoller {
     }
 
     /** Decides which responses wait for a pass, and schedules it. The loop calls this before it waits for its sockets. */
-    void planPass(boolean busy) {
+    void planPass() {
         if (!changed) {
             return;
         }
         changed = false;
-        long nowNanos = getTimeNanos();
+        long nowNanos = System.nanoTime();
+        boolean busy = loop.isBusy();
         int overdueCount = 0;
         for (ResponseReader reader : readers) {
             overdueCount += roundToPass(reader.getDueNanos()) - nowNanos <= 0 ? 1 : 0;

@@ -3,6 +3,7 @@ package io.epochstore.runtime.eventloop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * the connection must not leave.
  */
 public final class ResponseReader {
+    /** Passes happen only at multiples of this interval, so a loop makes at most 50 a second. */
+    public static final Duration PASS_INTERVAL = Duration.ofMillis(20);
+
     private final EpollSocketChannel channel;
     private final PolledSocket socket;
     private final ResponsePoller poller;
@@ -36,7 +40,7 @@ public final class ResponseReader {
 
     /** Starts an exchange whose response may stay unread for {@code delayNanos}, and then until the next pass. */
     public void expectDeferrableResponse(long delayNanos) {
-        dueNanos = poller.getTimeNanos() + delayNanos;
+        dueNanos = System.nanoTime() + delayNanos;
         poller.addReader(this);
     }
 
