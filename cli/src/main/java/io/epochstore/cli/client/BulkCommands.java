@@ -80,7 +80,7 @@ final class BulkCommands {
     }
 
     @Command(name = "info", description = "Print the state of segments.")
-    static final class Info implements Runnable {
+    static final class Describe implements Runnable {
         @Mixin
         private SelectedSegments selected;
 

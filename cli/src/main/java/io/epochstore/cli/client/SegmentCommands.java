@@ -41,7 +41,7 @@ import picocli.CommandLine.Spec;
         description = "Create, write, read and delete segments.",
         subcommands = {
             BulkCommands.Create.class,
-            BulkCommands.Info.class,
+            BulkCommands.Describe.class,
             BulkCommands.Seal.class,
             BulkCommands.Retention.class,
             BulkCommands.Delete.class,
