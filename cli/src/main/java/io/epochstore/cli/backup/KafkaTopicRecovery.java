@@ -1,5 +1,8 @@
 package io.epochstore.cli.backup;
 
+import java.util.Map;
+import io.epochstore.cli.output.ResultPrinter;
+
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.client.Attribute;
@@ -26,15 +29,15 @@ public final class KafkaTopicRecovery {
 
     private KafkaTopicRecovery() {}
 
-    /** Call it after segments were restored. Returns a message for each topic that they belong to, unless that exists already. */
-    public static List<String> recoverTopics(EpochstoreClient client, Collection<String> segmentNames) {
-        return segmentNames.stream()
+    /** Call it after segments were restored. Prints a message for each topic that they belong to, unless that exists already. */
+    public static void recoverTopics(EpochstoreClient client, Collection<String> segmentNames, ResultPrinter printer) {
+        segmentNames.stream()
                 .map(PARTITION_NAME::matcher)
                 .filter(Matcher::matches)
                 .map(matcher -> matcher.group(1))
                 .distinct()
                 .flatMap(prefix -> recoverTopic(client, prefix).stream())
-                .toList();
+                .forEach(message -> printer.printResult(Map.of("kafkaTopic", message), message));
     }
 
     private static Optional<String> recoverTopic(EpochstoreClient client, String prefix) {

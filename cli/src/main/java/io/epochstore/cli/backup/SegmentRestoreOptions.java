@@ -96,8 +96,7 @@ final class SegmentRestoreOptions {
                                         result.startOffset(),
                                         result.length()));
             });
-            KafkaTopicRecovery.recoverTopics(client, restores.keySet())
-                    .forEach(message -> printer.printResult(Map.of("kafkaTopic", message), message));
+            KafkaTopicRecovery.recoverTopics(client, restores.keySet(), printer);
         }
     }
 

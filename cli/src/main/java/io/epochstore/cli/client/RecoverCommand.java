@@ -16,6 +16,9 @@ import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentSelector;
 import java.util.Collection;
 import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
+import io.epochstore.cli.backup.KafkaTopicRecovery;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -94,6 +97,7 @@ public final class RecoverCommand implements Runnable {
                         command, () -> "Copied " + TextTable.formatMegabytes(copiedBytes.sum()) + " MB")) {
             ExecutorService workers = Executors.newFixedThreadPool(
                     MAX_CONCURRENT_SEGMENTS, Thread.ofVirtual().factory());
+            List<String> recoveredNames = Collections.synchronizedList(new ArrayList<>());
             try {
                 new BulkRun(command, failures)
                         .sendRequests(
@@ -101,9 +105,15 @@ public final class RecoverCommand implements Runnable {
                                 List.copyOf(selectSources(client, selector)),
                                 RecoverableSegment::name,
                                 source -> CompletableFuture.supplyAsync(() -> recoverSegment(client, source), workers),
-                                this::printResult);
+                                result -> {
+                                    printResult(result);
+                                    recoveredNames.add(result.name());
+                                });
             } finally {
                 workers.shutdownNow();
+            }
+            if (!dryRun && !removedOnly) {
+                KafkaTopicRecovery.recoverTopics(client, recoveredNames, printer);
             }
         }
         failures.throwIfFailed();

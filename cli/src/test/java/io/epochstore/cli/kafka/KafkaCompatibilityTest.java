@@ -1,5 +1,8 @@
 package io.epochstore.cli.kafka;
 
+import org.apache.kafka.common.requests.AlterConfigsRequest;
+import java.util.stream.Collectors;
+
 import static io.epochstore.cli.kafka.KafkaClients.createRecord;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static io.epochstore.cli.kafka.RawKafkaConnection.createBatch;
@@ -183,6 +186,33 @@ class KafkaCompatibilityTest {
                     .extracting(metric -> metric.getValue().metricValue())
                     .containsExactly(1.0);
             consumer.close(CloseOptions.timeout(Duration.ZERO));
+        }
+    }
+
+    @Test
+    void changesListsAndReplacesAllSettings() throws Exception {
+        TopicPartition partition = clients.createTopic("settings", 1, Map.of("segment.ms", "99999")).getFirst();
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, partition.topic());
+        admin.incrementalAlterConfigs(Map.of(resource, List.of(new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.APPEND)))).all().get();
+        waitForOverrides(resource, Map.of("segment.ms", "99999", "cleanup.policy", "delete,compact"));
+        admin.incrementalAlterConfigs(Map.of(resource, List.of(new AlterConfigOp(new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SUBTRACT)))).all().get();
+        waitForOverrides(resource, Map.of("segment.ms", "99999", "cleanup.policy", "compact"));
+
+        var request = new AlterConfigsRequest.Builder(
+                Map.of(resource, new AlterConfigsRequest.Config(List.of(new AlterConfigsRequest.ConfigEntry("retention.ms", "5000")))), false);
+        try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
+            connection.sendBytes(connection.encodeRequest(request.build((short) 0).data(), (short) 0));
+            waitForOverrides(resource, Map.of("retention.ms", "5000"));
+        }
+    }
+
+    /** Apache Kafka applies a change in the background. */
+    private static void waitForOverrides(ConfigResource resource, Map<String, String> expected) throws Exception {
+        while (!admin.describeConfigs(List.of(resource)).all().get().get(resource).entries().stream()
+                .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
+                .collect(Collectors.toMap(ConfigEntry::name, ConfigEntry::value))
+                .equals(expected)) {
+            Thread.sleep(50);
         }
     }
 

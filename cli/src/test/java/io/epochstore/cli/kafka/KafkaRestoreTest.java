@@ -79,7 +79,7 @@ class KafkaRestoreTest {
     }
 
     @Test
-    void restoreOfSegmentsBringsBackDeletedTopicAndGroup(@TempDir Path directory) throws Exception {
+    void restoreAndRecoveryOfSegmentsBringBackDeletedTopicAndGroup(@TempDir Path directory) throws Exception {
         try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
             String address = cluster.processes().getNodeAddresses().getFirst();
             String server = "--server=" + address;
@@ -107,6 +107,9 @@ class KafkaRestoreTest {
                         server,
                         "--segment=" + names.getLast(),
                         "--segment=kafka-internal/groups/group");
+                assertThat(admin.listTopics().names().get()).containsExactly(topic);
+                admin.deleteTopics(List.of(topic)).all().get();
+                runCommand("segment", "recover", "--prefix=kafka/" + topic + "/", server);
                 assertThat(admin.listTopics().names().get()).containsExactly(topic);
                 var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
                 assertThat(admin.describeConfigs(List.of(resource))

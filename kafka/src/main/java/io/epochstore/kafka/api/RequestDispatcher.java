@@ -30,6 +30,7 @@ public record RequestDispatcher(BrokerContext context, MeterRegistry registry) i
             case DELETE_TOPICS -> toResult(new TopicAdminHandler(context).deleteTopics(request));
             case CREATE_PARTITIONS -> toResult(new TopicAdminHandler(context).createPartitions(request));
             case DESCRIBE_CONFIGS -> toResult(new TopicAdminHandler(context).describeConfigs(request));
+            case ALTER_CONFIGS -> toResult(new TopicAdminHandler(context).replaceConfigs(request));
             case INCREMENTAL_ALTER_CONFIGS -> toResult(new TopicAdminHandler(context).alterConfigs(request));
             case JOIN_GROUP -> new MembershipHandler(context, request).joinGroup();
             case SYNC_GROUP -> new MembershipHandler(context, request).syncGroup();

@@ -1,5 +1,9 @@
 package io.epochstore.kafka.api;
 
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
+import java.util.Set;
+
 import com.google.common.collect.ImmutableSet;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicCatalog;
@@ -49,6 +53,8 @@ record TopicAdminHandler(BrokerContext context) {
     private static final byte DEFAULT_SOURCE = 5;
     private static final byte SET_OPERATION = 0;
     private static final byte DELETE_OPERATION = 1;
+    private static final byte APPEND_OPERATION = 2;
+    private static final byte SUBTRACT_OPERATION = 3;
 
     CreateTopicsResponseData createTopics(Request request) {
         CreateTopicsRequestData body = request.parseBody(CreateTopicsRequestData::new);
@@ -112,21 +118,33 @@ record TopicAdminHandler(BrokerContext context) {
         Deadline deadline = BrokerContext.createDeadline(CONFIG_TIMEOUT);
         return new IncrementalAlterConfigsResponseData()
                 .setResponses(context.mapInParallel(request, body.resources(), query -> {
-                    ApiError error = query.resourceType() == TOPIC_RESOURCE
-                            ? runChange(
-                                    request,
-                                    Permission.ADMINISTER,
-                                    query.resourceName(),
-                                    query,
-                                    body.validateOnly(),
-                                    () -> changeConfig(query, body.validateOnly(), deadline))
-                            : new ApiError(Errors.INVALID_REQUEST, "only topics have settings");
+                    ApiError error = changeConfig(request, query.resourceType(), query.resourceName(), query, body.validateOnly(), deadline, config -> applyOperations(config, query));
                     return new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
                             .setResourceType(query.resourceType())
                             .setResourceName(query.resourceName())
                             .setErrorCode(error.error().code())
                             .setErrorMessage(error.message());
                 }));
+    }
+
+    /** Each setting that the request does not state returns to its default. */
+    AlterConfigsResponseData replaceConfigs(Request request) {
+        AlterConfigsRequestData body = request.parseBody(AlterConfigsRequestData::new);
+        Deadline deadline = BrokerContext.createDeadline(CONFIG_TIMEOUT);
+        return new AlterConfigsResponseData().setResponses(context.mapInParallel(request, body.resources(), query -> {
+            ApiError error = changeConfig(request, query.resourceType(), query.resourceName(), query, body.validateOnly(), deadline, _ -> {
+                TopicConfig config = TopicConfig.DEFAULT;
+                for (AlterConfigsRequestData.AlterableConfig setting : query.configs()) {
+                    config = config.withSetting(setting.name(), setting.value());
+                }
+                return config;
+            });
+            return new AlterConfigsResponseData.AlterConfigsResourceResponse()
+                    .setResourceType(query.resourceType())
+                    .setResourceName(query.resourceName())
+                    .setErrorCode(error.error().code())
+                    .setErrorMessage(error.message());
+        }));
     }
 
     /** A resource other than a topic has no settings. */
@@ -188,24 +206,32 @@ record TopicAdminHandler(BrokerContext context) {
         }
     }
 
-    private void changeConfig(AlterConfigsResource query, boolean validateOnly, Deadline deadline) {
-        UnaryOperator<TopicConfig> change = original -> {
-            TopicConfig config = original;
-            for (IncrementalAlterConfigsRequestData.AlterableConfig setting : query.configs()) {
-                config = switch (setting.configOperation()) {
-                    case SET_OPERATION -> config.withSetting(setting.name(), setting.value());
-                    case DELETE_OPERATION -> config.withSetting(setting.name(), null);
-                    default ->
-                        throw new InvalidConfigurationException("only the operations SET and DELETE are supported");
-                };
-            }
-            return config;
-        };
-        Topic topic = context.catalog().requireTopic(query.resourceName(), deadline);
-        var _ = change.apply(topic.config());
-        if (!validateOnly) {
-            context.catalog().changeConfig(topic, change, deadline);
+    private ApiError changeConfig(
+            Request request, byte resourceType, String name, Object item, boolean validateOnly, Deadline deadline, UnaryOperator<TopicConfig> change) {
+        if (resourceType != TOPIC_RESOURCE) {
+            return new ApiError(Errors.INVALID_REQUEST, "only topics have settings");
         }
+        return runChange(request, Permission.ADMINISTER, name, item, validateOnly, () -> {
+            Topic topic = context.catalog().requireTopic(name, deadline);
+            var _ = change.apply(topic.config());
+            if (!validateOnly) {
+                context.catalog().changeConfig(topic, change, deadline);
+            }
+        });
+    }
+
+    private static TopicConfig applyOperations(TopicConfig original, AlterConfigsResource query) {
+        TopicConfig config = original;
+        for (IncrementalAlterConfigsRequestData.AlterableConfig setting : query.configs()) {
+            config = switch (setting.configOperation()) {
+                case SET_OPERATION -> config.withSetting(setting.name(), setting.value());
+                case DELETE_OPERATION -> config.withSetting(setting.name(), null);
+                case APPEND_OPERATION -> config.withListChange(setting.name(), setting.value(), Set::addAll);
+                case SUBTRACT_OPERATION -> config.withListChange(setting.name(), setting.value(), Set::removeAll);
+                default -> throw new InvalidConfigurationException("the operation " + setting.configOperation() + " is unknown");
+            };
+        }
+        return config;
     }
 
     private void describeConfig(DescribeConfigsResource query, Deadline deadline, DescribeConfigsResult result) {

@@ -1,5 +1,9 @@
 package io.epochstore.kafka.topic;
 
+import java.util.function.BiConsumer;
+import java.util.LinkedHashSet;
+import static java.util.Objects.requireNonNullElse;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -67,6 +71,16 @@ public record TopicConfig(ImmutableSortedMap<String, String> overrides) {
         var settings = new TreeMap<>(overrides);
         settings.compute(name, (_, _) -> value == null ? null : value.strip());
         return new TopicConfig(ImmutableSortedMap.copyOf(settings));
+    }
+
+    /** Returns this configuration after {@code change} has combined the list {@code name} with the elements of {@code value}. */
+    public TopicConfig withListChange(String name, @Nullable String value, BiConsumer<Set<String>, List<String>> change) {
+        if (!name.equals(CLEANUP_POLICY)) {
+            throw new InvalidConfigurationException("the topic setting '%s' is not a list".formatted(abbreviate(name)));
+        }
+        Set<String> elements = new LinkedHashSet<>(parseList(getValue(name)));
+        change.accept(elements, parseList(requireNonNullElse(value, "")));
+        return withSetting(name, String.join(",", elements));
     }
 
     /** Returns the overrides and the defaults. */
