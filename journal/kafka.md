@@ -30,8 +30,13 @@ no record boundaries, record offsets or client timestamps, so the protocol could
 - **Long polls were charged as unevictable work.** 500 connections held 63.9 MB of the 64 MB that native queries share. They are now charged as spare memory, and end at once without it.
 - **`ApiVersions` was answered in a chain of event loop tasks.** 300 connections that pipelined it kept a new client waiting for over 10 s. An anonymous connection now has 8 requests, and later ones yield.
 - **The role `write` could delete any topic**, as an independent test showed: it set the catalog's entry to deleting through the native API, and a node completed the deletion. That role now excludes the catalog.
-- **An idempotent librdkafka producer fails fatally when its topic is created again. This is open.** `UNKNOWN_PRODUCER_ID` saved an idle producer, but not one at 100 records a second (3 of 3 runs), and could end a new
+- **An idempotent librdkafka producer fails fatally when its topic is created again.** `UNKNOWN_PRODUCER_ID` saved an idle producer, but not one at 100 records a second (3 of 3 runs), and could end a new
   producer whose first batch a leader change has refused, so it was reverted. Accepting such a batch needs proof that no earlier one will be retried.
+  Apache Kafka 4.4.0 accepts any sequence of an unknown producer, and so can reorder. The proof is now the client's own retry: the batch is refused once with a retriable error, and accepted when it is the lowest that its
+  connection sends again. Counting retries in the partition instead would miss an earlier batch that fails before it gets there.
+- **One far-future timestamp disabled the index of times**, whose key was the highest timestamp so far: 19 s for 400 MB after retention had removed that record. Resetting the maximum at the truncation would leave all entries until then
+  useless. Entries are now the maxima of fixed ranges in three levels, which costs 40 bytes more for each append and halves the rows.
+- **A restore of segments could not bring back a topic.** Nodes could look for the segments of every deleted name, but a listing would then cost a lookup for each. The command updates the catalog instead.
 - A gzip batch of 50,000 empty members overflowed the stack, and cached positions outlived `restore --segment`.
 - A fetch of a closed connection kept its memory until its wait ended, up to 60 s.
 - Two of four mutants of the producer logic survived 60 seeds: a retry that is acknowledged before its original, and an unknown producer that may start anywhere. Each now has a scenario of its own.

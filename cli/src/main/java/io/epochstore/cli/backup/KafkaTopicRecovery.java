@@ -1,10 +1,8 @@
 package io.epochstore.cli.backup;
 
-import java.util.Map;
-import io.epochstore.cli.output.ResultPrinter;
-
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.client.Attribute;
 import io.epochstore.client.AttributeUpdate;
 import io.epochstore.client.EpochstoreClient;
@@ -13,6 +11,7 @@ import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicCatalog;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;

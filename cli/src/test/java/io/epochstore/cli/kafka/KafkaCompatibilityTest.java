@@ -1,8 +1,5 @@
 package io.epochstore.cli.kafka;
 
-import org.apache.kafka.common.requests.AlterConfigsRequest;
-import java.util.stream.Collectors;
-
 import static io.epochstore.cli.kafka.KafkaClients.createRecord;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static io.epochstore.cli.kafka.RawKafkaConnection.createBatch;
@@ -19,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -43,6 +41,7 @@ import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.AlterConfigsRequest;
 import org.assertj.core.api.Assertions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -191,17 +190,33 @@ class KafkaCompatibilityTest {
 
     @Test
     void changesListsAndReplacesAllSettings() throws Exception {
-        TopicPartition partition = clients.createTopic("settings", 1, Map.of("segment.ms", "99999")).getFirst();
+        TopicPartition partition = clients.createTopic("settings", 1, Map.of("segment.ms", "99999"))
+                .getFirst();
         var resource = new ConfigResource(ConfigResource.Type.TOPIC, partition.topic());
-        admin.incrementalAlterConfigs(Map.of(resource, List.of(new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.APPEND)))).all().get();
+        admin.incrementalAlterConfigs(Map.of(
+                        resource,
+                        List.of(new AlterConfigOp(
+                                new ConfigEntry("cleanup.policy", "compact"), AlterConfigOp.OpType.APPEND))))
+                .all()
+                .get();
         waitForOverrides(resource, Map.of("segment.ms", "99999", "cleanup.policy", "delete,compact"));
-        admin.incrementalAlterConfigs(Map.of(resource, List.of(new AlterConfigOp(new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SUBTRACT)))).all().get();
+        admin.incrementalAlterConfigs(Map.of(
+                        resource,
+                        List.of(new AlterConfigOp(
+                                new ConfigEntry("cleanup.policy", "delete"), AlterConfigOp.OpType.SUBTRACT))))
+                .all()
+                .get();
         waitForOverrides(resource, Map.of("segment.ms", "99999", "cleanup.policy", "compact"));
 
         var request = new AlterConfigsRequest.Builder(
-                Map.of(resource, new AlterConfigsRequest.Config(List.of(new AlterConfigsRequest.ConfigEntry("retention.ms", "5000")))), false);
+                Map.of(
+                        resource,
+                        new AlterConfigsRequest.Config(
+                                List.of(new AlterConfigsRequest.ConfigEntry("retention.ms", "5000")))),
+                false);
         try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
-            connection.sendBytes(connection.encodeRequest(request.build((short) 0).data(), (short) 0));
+            connection.sendBytes(
+                    connection.encodeRequest(request.build((short) 0).data(), (short) 0));
             waitForOverrides(resource, Map.of("retention.ms", "5000"));
         }
     }

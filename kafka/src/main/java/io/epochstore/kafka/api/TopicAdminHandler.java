@@ -1,9 +1,5 @@
 package io.epochstore.kafka.api;
 
-import org.apache.kafka.common.message.AlterConfigsRequestData;
-import org.apache.kafka.common.message.AlterConfigsResponseData;
-import java.util.Set;
-
 import com.google.common.collect.ImmutableSet;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicCatalog;
@@ -15,11 +11,14 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
@@ -118,7 +117,14 @@ record TopicAdminHandler(BrokerContext context) {
         Deadline deadline = BrokerContext.createDeadline(CONFIG_TIMEOUT);
         return new IncrementalAlterConfigsResponseData()
                 .setResponses(context.mapInParallel(request, body.resources(), query -> {
-                    ApiError error = changeConfig(request, query.resourceType(), query.resourceName(), query, body.validateOnly(), deadline, config -> applyOperations(config, query));
+                    ApiError error = changeConfig(
+                            request,
+                            query.resourceType(),
+                            query.resourceName(),
+                            query,
+                            body.validateOnly(),
+                            deadline,
+                            config -> applyOperations(config, query));
                     return new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
                             .setResourceType(query.resourceType())
                             .setResourceName(query.resourceName())
@@ -132,13 +138,14 @@ record TopicAdminHandler(BrokerContext context) {
         AlterConfigsRequestData body = request.parseBody(AlterConfigsRequestData::new);
         Deadline deadline = BrokerContext.createDeadline(CONFIG_TIMEOUT);
         return new AlterConfigsResponseData().setResponses(context.mapInParallel(request, body.resources(), query -> {
-            ApiError error = changeConfig(request, query.resourceType(), query.resourceName(), query, body.validateOnly(), deadline, _ -> {
-                TopicConfig config = TopicConfig.DEFAULT;
-                for (AlterConfigsRequestData.AlterableConfig setting : query.configs()) {
-                    config = config.withSetting(setting.name(), setting.value());
-                }
-                return config;
-            });
+            ApiError error = changeConfig(
+                    request, query.resourceType(), query.resourceName(), query, body.validateOnly(), deadline, _ -> {
+                        TopicConfig config = TopicConfig.DEFAULT;
+                        for (AlterConfigsRequestData.AlterableConfig setting : query.configs()) {
+                            config = config.withSetting(setting.name(), setting.value());
+                        }
+                        return config;
+                    });
             return new AlterConfigsResponseData.AlterConfigsResourceResponse()
                     .setResourceType(query.resourceType())
                     .setResourceName(query.resourceName())
@@ -207,7 +214,13 @@ record TopicAdminHandler(BrokerContext context) {
     }
 
     private ApiError changeConfig(
-            Request request, byte resourceType, String name, Object item, boolean validateOnly, Deadline deadline, UnaryOperator<TopicConfig> change) {
+            Request request,
+            byte resourceType,
+            String name,
+            Object item,
+            boolean validateOnly,
+            Deadline deadline,
+            UnaryOperator<TopicConfig> change) {
         if (resourceType != TOPIC_RESOURCE) {
             return new ApiError(Errors.INVALID_REQUEST, "only topics have settings");
         }
@@ -228,7 +241,9 @@ record TopicAdminHandler(BrokerContext context) {
                 case DELETE_OPERATION -> config.withSetting(setting.name(), null);
                 case APPEND_OPERATION -> config.withListChange(setting.name(), setting.value(), Set::addAll);
                 case SUBTRACT_OPERATION -> config.withListChange(setting.name(), setting.value(), Set::removeAll);
-                default -> throw new InvalidConfigurationException("the operation " + setting.configOperation() + " is unknown");
+                default ->
+                    throw new InvalidConfigurationException(
+                            "the operation " + setting.configOperation() + " is unknown");
             };
         }
         return config;

@@ -110,7 +110,7 @@ public final class GroupMonitor implements AutoCloseable {
                     List<CompletableFuture<?>> loads = new ArrayList<>();
                     groups.forEachStoredGroup(container, _ -> groups.hasSpareMemory(), listing -> {
                         if (groups.hasSpareMemory()) {
-                            loads.add(groups.submitAction(listing.groupId(), _ -> true));
+                            loads.add(groups.preloadGroup(listing.groupId()));
                         }
                     });
                     loads.forEach(environment.scheduler()::await);

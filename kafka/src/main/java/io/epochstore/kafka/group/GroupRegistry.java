@@ -116,6 +116,13 @@ public final class GroupRegistry {
         return usedBytes.get();
     }
 
+    /** Loads the group. For a loaded one, it does not count as a request. */
+    CompletableFuture<?> preloadGroup(String groupId) {
+        return executor.submit(() -> slots.containsKey(groupId))
+                .thenCompose(isLoaded ->
+                        isLoaded ? CompletableFuture.completedFuture(true) : submitAction(groupId, _ -> true));
+    }
+
     /** Returns whether a group that no client has asked for may be loaded. */
     boolean hasSpareMemory() {
         return getUsedBytes() < capacityBytes / 2;

@@ -1,10 +1,7 @@
 package io.epochstore.kafka.topic;
 
-import java.util.function.BiConsumer;
-import java.util.LinkedHashSet;
-import static java.util.Objects.requireNonNullElse;
-
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
@@ -15,10 +12,12 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.primitives.Longs;
 import io.epochstore.core.api.Limits;
 import io.epochstore.protocol.v1.RetentionLimits;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +73,8 @@ public record TopicConfig(ImmutableSortedMap<String, String> overrides) {
     }
 
     /** Returns this configuration after {@code change} has combined the list {@code name} with the elements of {@code value}. */
-    public TopicConfig withListChange(String name, @Nullable String value, BiConsumer<Set<String>, List<String>> change) {
+    public TopicConfig withListChange(
+            String name, @Nullable String value, BiConsumer<Set<String>, List<String>> change) {
         if (!name.equals(CLEANUP_POLICY)) {
             throw new InvalidConfigurationException("the topic setting '%s' is not a list".formatted(abbreviate(name)));
         }
