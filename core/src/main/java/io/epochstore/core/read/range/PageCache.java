@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Lets the small reads of a node share GETs. A pack or log chunk holds a few kilobytes of each of thousands of segments, whose
  * consumers tend to read together. Thread-safe.
  *
- * <p>The first read of a page fetches only its own range, so random reads cost no more than without the cache. A second read
- * soon afterwards loads the page. Objects are immutable, and readers verify what they get, so a page is never stale.
+ * <p>A miss fetches only its own range, unless {@link PageAdmission} lets it load the page. Objects are immutable, and readers
+ * verify what they get, so a page is never stale.
  */
 final class PageCache {
     private static final int PAGE_BYTES = 1 << 20;
@@ -45,9 +45,6 @@ final class PageCache {
 
     /** The least charge of a page, which bounds the number of entries on the heap. */
     private static final int MIN_CHARGE_BYTES = 16 << 10;
-
-    /** About as many as the cache holds, since a page that is read more rarely would be evicted before its next use. */
-    private static final int MAX_CANDIDATES = 256;
 
     private static final Duration LIFETIME = Duration.ofSeconds(8);
     private static final String TENANT = "page cache";
@@ -80,9 +77,8 @@ final class PageCache {
     @GuardedBy("this")
     private final SequencedMap<PageId, Page> pages = new LinkedHashMap<>();
 
-    /** The time of the first read of pages that are not loaded, oldest first. */
     @GuardedBy("this")
-    private final SequencedMap<PageId, Long> candidates = new LinkedHashMap<>();
+    private final PageAdmission<PageId> admission = new PageAdmission<>(LOAD_BYTES, LIFETIME);
 
     @GuardedBy("this")
     private long cachedBytes;
@@ -95,22 +91,18 @@ final class PageCache {
         return new View(store, environment, timers);
     }
 
-    private synchronized @Nullable Page retainPage(PageId id) {
+    private synchronized @Nullable Page retainPage(PageId id, int length) {
         Page page = pages.get(id);
         if (page != null) {
             page.referenceCount++;
             pages.putLast(id, page);
+            admission.recordHit(length);
         }
         return page;
     }
 
-    /** Records a miss, and returns whether it is the second within {@link #LIFETIME}. */
-    private synchronized boolean recordMiss(PageId id, long nowNanos) {
-        Long previousNanos = candidates.putLast(id, nowNanos);
-        if (candidates.size() > MAX_CANDIDATES) {
-            candidates.pollFirstEntry();
-        }
-        return previousNanos != null && nowNanos - previousNanos < LIFETIME.toNanos();
+    private synchronized boolean recordMiss(PageId id, int length, long nowNanos) {
+        return admission.recordMiss(id, length, nowNanos);
     }
 
     /** Returns a retained page that the caller must load, or null if the page exists or the budget refuses it. */
@@ -124,6 +116,7 @@ final class PageCache {
         var page = new Page();
         pages.put(id, page);
         cachedBytes += LOAD_BYTES;
+        admission.recordLoad(id);
         return page;
     }
 
@@ -137,6 +130,7 @@ final class PageCache {
         page.content = content;
         page.chargedBytes = Math.max(content.bytes().readableBytes(), MIN_CHARGE_BYTES);
         long excessBytes = LOAD_BYTES - page.chargedBytes;
+        admission.recordUnfetchedBytes(excessBytes);
         if (page.equals(pages.get(id))) {
             cachedBytes -= excessBytes;
         }
@@ -199,14 +193,14 @@ final class PageCache {
                     && length <= MAX_RANGE_BYTES
                     && !key.contains(SEGMENT_CHUNK_INFIX)) {
                 var id = new PageId(this, key, offset / PAGE_BYTES);
-                Page page = retainPage(id);
-                if (page == null && recordMiss(id, environment.clock().nanoTime())) {
+                Page page = retainPage(id, length);
+                if (page == null && recordMiss(id, length, environment.clock().nanoTime())) {
                     evictUntilNotFull();
                     Page added = tryAddPage(id);
                     if (added != null) {
                         return loadPage(id, added, range);
                     }
-                    page = retainPage(id);
+                    page = retainPage(id, length);
                 }
                 Optional<ObjectContent> content = page == null ? Optional.empty() : awaitPage(page, range);
                 if (content.isPresent()) {
@@ -231,7 +225,7 @@ final class PageCache {
             closed = true;
             invalidate();
             synchronized (PageCache.this) {
-                candidates.keySet().removeIf(id -> id.view().equals(this));
+                admission.removeCandidates(id -> id.view().equals(this));
             }
         }
 
