@@ -86,6 +86,10 @@ final class SegmentDrafts {
                         tables.findLossCause(table.encodeKey(segmentId)).isPresent())) {
             segment.addLostWriters();
         }
+        // The lost row may have been a deletion, after which marking has removed the writers of the sealed segment.
+        if (rowLossCause.isPresent() && segment.isSealed()) {
+            segment.addLostWriters();
+        }
         rowLossCause.or(() -> Optional.ofNullable(operationLossCause)).ifPresent(segment::addLostOperations);
         segments.put(segmentId, segment);
         return segment;
