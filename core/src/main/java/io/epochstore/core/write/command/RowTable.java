@@ -1,5 +1,6 @@
 package io.epochstore.core.write.command;
 
+import com.google.common.collect.Iterables;
 import io.epochstore.core.api.ContainerException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A row is evicted only after the last command that pinned it has been applied and its changes have committed, so a
  * reload from a later snapshot restores the same value.
+ *
+ * <p>Once the table is full, most new rows are <em>transient</em>: they are evicted first, unless they are used again meanwhile.
+ * Segments that take turns would otherwise each evict the row that is needed next, and none would ever hit (bimodal insertion).
  */
 abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, AttributeCache, RuleCache {
     /** The heap size of a row with its share of the empty ones. */
@@ -28,6 +32,9 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
     private static final int CONTROL = 3;
     private static final int FIRST_VALUE = 4;
     private static final int MIN_CAPACITY = 16;
+
+    /** One in this many new rows of a full table displaces an older one, so that the table follows a changing working set. */
+    private static final int ADMISSION_INTERVAL = 16;
 
     // The control word has these flags, and above them the serial of the last command that pinned the row.
     private static final long OCCUPIED = 1;
@@ -50,8 +57,12 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
     /** For a loaded row, what its subclass attaches. For another, the failure of its latest load. */
     private @Nullable Object[] attachments = new Object[MIN_CAPACITY];
 
-    /** The key of every row, in the order of eviction. A lookup does not touch it. */
-    private final Queue<Key> evictionOrder = new ArrayDeque<>();
+    // The key of every row is in one of these, in the order of eviction. A lookup does not touch them.
+    private final Queue<Key> residentKeys = new ArrayDeque<>();
+    private final Queue<Key> transientKeys = new ArrayDeque<>();
+    private boolean isFull;
+    private boolean hasGrown;
+    private int insertionCount;
 
     private List<K> unloadedKeys = new ArrayList<>();
     private long sizeBytes;
@@ -105,7 +116,7 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
 
     /** Records the absence of every row whose key is selected, loaded or not. It scans the whole table, and pins nothing. */
     final void clearRows(Predicate<Key> isSelected) {
-        for (Key key : evictionOrder) {
+        for (Key key : Iterables.concat(residentKeys, transientKeys)) {
             if (isSelected.test(key)) {
                 setRow(probeRow(key.first, key.second, key.third), null);
             }
@@ -171,22 +182,46 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
      * has pinned. A row that was used again moves to the end instead (CLOCK).
      */
     final void evict(long maxSizeBytes, long committedCommandSerial) {
-        while (evictionOrder.size() > maxRowCount || sizeBytes > maxSizeBytes) {
-            Key oldest = evictionOrder.element();
-            int row = probeRow(oldest.first, oldest.second, oldest.third);
-            if (hasFlag(row, REUSED)) {
-                words[row * ROW_WORDS + CONTROL] &= ~REUSED;
-                evictionOrder.add(oldest);
-            } else if (words[row * ROW_WORDS + CONTROL] >>> SERIAL_SHIFT <= committedCommandSerial) {
-                removeRow(row);
-            } else {
-                break;
-            }
-            evictionOrder.remove();
+        // Only an insertion shows whether there is room, since the previous call has left the table within its limits.
+        isFull = exceedsLimits(getRowCount(), maxSizeBytes) || (isFull && !hasGrown);
+        hasGrown = false;
+        boolean isEvictable = true;
+        while (isEvictable && !transientKeys.isEmpty() && exceedsLimits(getRowCount(), maxSizeBytes)) {
+            isEvictable = tryEvictOldest(transientKeys, committedCommandSerial);
         }
-        if (4 * evictionOrder.size() < attachments.length && attachments.length > MIN_CAPACITY) {
-            resizeTable(Math.max(MIN_CAPACITY, 4 * Integer.highestOneBit(evictionOrder.size())));
+        // The remaining transient rows leave once their commands have committed.
+        isEvictable = true;
+        while (isEvictable && exceedsLimits(residentKeys.size(), maxSizeBytes)) {
+            isEvictable = tryEvictOldest(residentKeys, committedCommandSerial);
         }
+        if (4 * getRowCount() < attachments.length && attachments.length > MIN_CAPACITY) {
+            resizeTable(Math.max(MIN_CAPACITY, 4 * Integer.highestOneBit(getRowCount())));
+        }
+    }
+
+    private int getRowCount() {
+        return residentKeys.size() + transientKeys.size();
+    }
+
+    /** Returns whether {@code rowCount} rows of the mean size exceed either limit. */
+    private boolean exceedsLimits(int rowCount, long maxSizeBytes) {
+        return rowCount > maxRowCount || (rowCount > 0 && sizeBytes * rowCount / getRowCount() > maxSizeBytes);
+    }
+
+    /** Returns false if an uncommitted command has pinned the oldest of {@code keys}. */
+    private boolean tryEvictOldest(Queue<Key> keys, long committedCommandSerial) {
+        Key oldest = keys.element();
+        int row = probeRow(oldest.first, oldest.second, oldest.third);
+        if (hasFlag(row, REUSED)) {
+            words[row * ROW_WORDS + CONTROL] &= ~REUSED;
+            residentKeys.add(oldest);
+        } else if (words[row * ROW_WORDS + CONTROL] >>> SERIAL_SHIFT <= committedCommandSerial) {
+            removeRow(row);
+        } else {
+            return false;
+        }
+        keys.remove();
+        return true;
     }
 
     private boolean hasFlag(int row, long flag) {
@@ -217,8 +252,10 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
     }
 
     private int insertRow(long first, long second, long third) {
-        evictionOrder.add(new Key(first, second, third));
-        if (evictionOrder.size() > attachments.length / 8 * 5) {
+        hasGrown = true;
+        boolean isTransient = isFull && ++insertionCount % ADMISSION_INTERVAL != 0;
+        (isTransient ? transientKeys : residentKeys).add(new Key(first, second, third));
+        if (getRowCount() > attachments.length / 8 * 5) {
             resizeTable(2 * attachments.length);
         }
         int row = probeRow(first, second, third);

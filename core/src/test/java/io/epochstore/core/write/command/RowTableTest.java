@@ -27,6 +27,24 @@ class RowTableTest {
     }
 
     @Test
+    void rowsThatTakeTurnsHitInProportionToTheCapacityAndYieldToANewWorkingSet() {
+        rows = new NameRows(100, 1);
+        long serial = 0;
+        int missCount = 0;
+        for (int pass = 0; pass < 10; pass++) {
+            missCount = countMisses("slow-", 250, serial);
+            serial += 250;
+        }
+        assertThat(missCount).isBetween(150, 170);
+
+        for (int pass = 0; pass < 100; pass++) {
+            missCount = countMisses("new-", 50, serial);
+            serial += 50;
+        }
+        assertThat(missCount).isZero();
+    }
+
+    @Test
     void keepsTheRowsOfUncommittedCommands() {
         loadRows(KEYS, 1);
         loadRows(KEYS, 2);
@@ -84,6 +102,16 @@ class RowTableTest {
         }
         rows.evict(0, Long.MAX_VALUE);
         assertThat(rows.getSizeBytes()).isZero();
+    }
+
+    /** Uses {@code keyCount} rows in turn, each in a command of its own that commits at once. */
+    private int countMisses(String prefix, int keyCount, long lastSerial) {
+        int missCount = 0;
+        for (int index = 1; index <= keyCount; index++) {
+            missCount += loadRows(List.of(prefix + index), lastSerial + index).size();
+            rows.evict(Long.MAX_VALUE, lastSerial + index);
+        }
+        return missCount;
     }
 
     /** Pins {@code keys}, and returns those that were not cached. */
