@@ -29,6 +29,7 @@ import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.core.write.checkpoint.InlineSettings;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
@@ -101,7 +102,8 @@ final class TestCluster {
                         16,
                         choices.drawDuration(500, 5000),
                         choices.drawMagnitude(300, 10_000),
-                        2))
+                        2,
+                        targetChunkBytes % 2 == 0 ? new InlineSettings(2000, 1, 3, 4) : InlineSettings.DEFAULT))
                 .withTable(
                         new TableSettings(256, choices.drawMagnitude(512, 4096), choices.drawMagnitude(2, 4), 1024, 3))
                 .withCompaction(new CompactionSettings(

@@ -45,7 +45,8 @@ final class BackgroundWork {
                 context,
                 node.allocator(),
                 node.compactionMemory(),
-                node.config().compaction());
+                node.config().compaction(),
+                node.config().checkpoint().inline());
         GcSettings settings = node.config().gc();
         var clock = new ExpiryClock(context, node.wallClockHistory(), settings.maxClockSkew());
         this.truncationGate = new TruncationGate(context, retentionPaused);
@@ -73,6 +74,7 @@ final class BackgroundWork {
     /** Observes a log chunk, so that the status reflects truncations that await a checkpoint. Call it in log order. */
     void onCommitted(LiveChunk chunk) {
         marker.onCommitted(chunk.getHeader());
+        compactor.onCommitted(chunk.getHeader());
     }
 
     void checkpointNow() {

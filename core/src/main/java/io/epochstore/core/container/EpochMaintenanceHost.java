@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.metadata.MetadataView;
@@ -82,6 +83,13 @@ record EpochMaintenanceHost(
                 starts.stream().map(versions::allocateSegmentChunkKey).toList();
         versions.commitIntents(keys);
         return keys;
+    }
+
+    @Override
+    public PackKey acquirePackIntent() {
+        PackKey key = versions.allocatePackKey();
+        versions.commitIntents(List.of(key));
+        return key;
     }
 
     @Override

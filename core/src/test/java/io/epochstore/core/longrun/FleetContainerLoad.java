@@ -3,6 +3,7 @@ package io.epochstore.core.longrun;
 import com.google.common.collect.Range;
 import io.epochstore.core.api.TakeoverHint;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.DoubleStream;
 
 /**
@@ -10,13 +11,14 @@ import java.util.stream.DoubleStream;
  *
  * <p>The container has every {@code rankStride}-th segment by Zipf rank from {@code firstRank} on, each at its rate divided by
  * {@code rateDivisor}. The option {@code byteDivisor} divides both the rates and the sizes of chunks. With {@code moveSeconds},
- * the container moves at that interval.
+ * the container moves at that interval. With {@code slowSegments}, it instead has that many segments of 128 bytes in 10 s.
  */
 final class FleetContainerLoad {
     private static final int FLEET_SEGMENT_COUNT = 40_000;
     private static final double FLEET_CONTAINER_COUNT = 256;
     private static final double FLEET_BYTES_PER_SECOND = 1.5e9;
     private static final double ZIPF_EXPONENT = 0.9;
+    private static final double SLOW_BYTES_PER_SECOND = 12.8;
 
     /** The sum of the weights of all ranks. */
     private static final double ZIPF_SUM = 19.4239;
@@ -54,6 +56,12 @@ final class FleetContainerLoad {
 
     /** Returns the bytes per second of each segment. */
     static double[] computeRates(LongRunFixture fixture) {
+        Optional<Double> slowSegmentCount = fixture.findOption("slowSegments");
+        if (slowSegmentCount.isPresent()) {
+            return DoubleStream.generate(() -> SLOW_BYTES_PER_SECOND)
+                    .limit(slowSegmentCount.get().longValue())
+                    .toArray();
+        }
         double firstRank = fixture.findOption("firstRank").orElse(FLEET_CONTAINER_COUNT / 2);
         double rankStride = fixture.findOption("rankStride").orElse(FLEET_CONTAINER_COUNT);
         double divisor = fixture.findOption("rateDivisor").orElse(1.0)

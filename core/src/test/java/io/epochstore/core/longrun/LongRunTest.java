@@ -33,6 +33,7 @@ class LongRunTest {
         FSCK_RESUME("hours=1 tickMillis=2000", "hours=0.15"),
         THREE_YEARS_TYPICAL("scale=128 byteDivisor=1024 appendBytes=256 tickMillis=8000", null),
         THREE_YEARS_HOTTEST("years=6 scale=512 firstRank=1 byteDivisor=1024 appendBytes=2048 tickMillis=800", null),
+        THREE_YEARS_SLOW("years=6 scale=512 tableDivisor=50 slowSegments=1000 appendBytes=384 tickMillis=8000", null),
         AGED_CONTAINER("scale=1 days=876 stepsPerDay=12 warmupHours=0.04 hours=1.5", null),
         SEGMENT_CHURN("days=730", null),
         WRITER_CHURN("writerCount=512460", null);
@@ -57,7 +58,8 @@ class LongRunTest {
                 case SATURATION -> fixture -> new SaturatedNode(fixture).verifySustainedRate();
                 case FSCK_RATE -> FsckScenarios::verifyRate;
                 case FSCK_RESUME -> FsckScenarios::verifyResumption;
-                case THREE_YEARS_TYPICAL, THREE_YEARS_HOTTEST -> fixture -> new ThreeYears(fixture).verifySteadyState();
+                case THREE_YEARS_TYPICAL, THREE_YEARS_HOTTEST, THREE_YEARS_SLOW ->
+                    fixture -> new ThreeYears(fixture).verifySteadyState();
                 case AGED_CONTAINER -> TableScenarios::verifyLatencyOnAgedTables;
                 case SEGMENT_CHURN -> fixture -> new ChurnScenarios(fixture).verifySegmentChurn();
                 case WRITER_CHURN -> fixture -> new ChurnScenarios(fixture).verifyWriterChurn();

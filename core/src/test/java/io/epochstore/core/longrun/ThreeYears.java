@@ -73,7 +73,8 @@ final class ThreeYears {
         this.fixture = fixture;
         readingMillis = 365 * LongRunFixture.DAY_MILLIS / scale / SAMPLES_PER_YEAR / READINGS_PER_SAMPLE;
         policy = new RetentionPolicy(LongRunFixture.TWO_YEARS.maxAgeMillis() / scale, 0);
-        fixture.scaleTables(scale);
+        fixture.scaleTables(
+                fixture.findOption("tableDivisor").map(Double::intValue).orElse(scale));
         FleetContainerLoad.openContainer(fixture);
         generator = startDay();
     }

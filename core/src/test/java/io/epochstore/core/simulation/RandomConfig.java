@@ -8,6 +8,7 @@ import io.epochstore.core.maintenance.compaction.CompactionSettings;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.read.range.ReadSettings;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.core.write.checkpoint.InlineSettings;
 import io.epochstore.core.write.commit.CommitPolicy;
 import io.epochstore.core.write.commit.CommitSettings;
 import io.epochstore.objectstore.StorageClass;
@@ -47,7 +48,8 @@ final class RandomConfig {
                         choices.drawMagnitude(2, 32),
                         choices.drawDuration(200, 5000),
                         choices.drawMagnitude(300, 10_000),
-                        choices.drawMagnitude(1, 4)),
+                        choices.drawMagnitude(1, 4),
+                        deriveInlineSettings(targetChunkBytes)),
                 new TableSettings(
                         choices.drawMagnitude(64, 512),
                         choices.drawMagnitude(512, 4096),
@@ -81,6 +83,15 @@ final class RandomConfig {
     /** A third of the runs have a grace period, of 2 to 21 s. */
     private static Duration deriveGracePeriod(int targetChunkBytes) {
         return targetChunkBytes % 3 == 0 ? Duration.ofSeconds(2 + targetChunkBytes / 3 % 20) : Duration.ZERO;
+    }
+
+    /** Two runs in three have inline extents. */
+    private static InlineSettings deriveInlineSettings(int randomNumber) {
+        return new InlineSettings(
+                randomNumber / 3 % 3 == 0 ? 0 : 250 << (randomNumber % 7),
+                1 + randomNumber / 2 % 2,
+                2 + randomNumber % 5,
+                1 + randomNumber % 11);
     }
 
     /** A chunk has several blocks. In half of the runs, the compressor is defective. */

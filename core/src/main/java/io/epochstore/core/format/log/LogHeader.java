@@ -7,6 +7,7 @@ import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.LogOperation.AppendData;
+import io.epochstore.runtime.BinarySearch;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogHeader {
     // Estimated heap sizes.
     private static final int FIXED_BYTES = 512;
-    private static final int SEGMENT_INDEX_BYTES = 2 * Long.BYTES + 3 * Integer.BYTES;
+    private static final int SEGMENT_INDEX_BYTES = 2 * Long.BYTES + 3 * Integer.BYTES + SegmentFilter.BYTES_PER_SEGMENT;
     private static final int CONTROL_OPERATION_BYTES = 96;
 
     /** The decoded key and value of an attribute, besides the bytes of the value. */
@@ -42,6 +43,8 @@ public final class LogHeader {
     private final long attributeHeapBytes;
     /** 1 if the first group holds changes of rules, which belong to no segment; otherwise 0. */
     private final int firstSegmentIndex;
+
+    private final SegmentFilter filter;
 
     // One element for each segment.
     private final long[] segmentIds;
@@ -82,6 +85,7 @@ public final class LogHeader {
             operationCount += indexSegment(index, reader, controls);
         }
         reader.expectEnd();
+        filter = new SegmentFilter(segmentIds);
         appendCount = operationCount - controls.size();
         controlOperations = List.copyOf(controls);
         firstSegmentIndex = !controls.isEmpty() && controls.getFirst() instanceof LogOperation.ChangeRule ? 1 : 0;
@@ -164,8 +168,20 @@ public final class LogHeader {
     }
 
     public Optional<SegmentOperations> findSegment(long segmentId) {
-        int index = Arrays.binarySearch(segmentIds, firstSegmentIndex, segmentIds.length, segmentId);
+        int index = filter.mayContain(segmentId)
+                ? Arrays.binarySearch(segmentIds, firstSegmentIndex, segmentIds.length, segmentId)
+                : -1;
         return index < 0 ? Optional.empty() : Optional.of(getSegment(index));
+    }
+
+    /** Returns the part of {@link #segments()} in an inclusive range of ids. */
+    public List<SegmentOperations> sliceSegments(long firstSegmentId, long lastSegmentId) {
+        List<SegmentOperations> segments = segments();
+        return segments.subList(
+                BinarySearch.findPartitionPoint(
+                        segments.size(), index -> segmentIds[firstSegmentIndex + index] < firstSegmentId),
+                BinarySearch.findPartitionPoint(
+                        segments.size(), index -> segmentIds[firstSegmentIndex + index] <= lastSegmentId));
     }
 
     /** Returns the heap that this header retains, besides the decoded copies of segment names. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
@@ -21,6 +22,10 @@ public record SegmentOperations(
         List<LogOperation> operations = new ArrayList<>();
         header.decodeOperations(index, operations::add);
         return operations;
+    }
+
+    public void forEachOperation(Consumer<LogOperation> action) {
+        header.decodeOperations(index, action);
     }
 
     /** Returns the operations other than appends, in commit order. */

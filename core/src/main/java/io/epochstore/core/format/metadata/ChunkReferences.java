@@ -10,6 +10,7 @@ import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,19 @@ public final class ChunkReferences {
                 .forEach(copy -> rows.addGarbage(copy, /* sizeBytes= */ 0, timeMillis));
     }
 
+    /** Gives each of {@code extents} that is inline a row of its own, so that it can be changed or found without a lookup in its pack. */
+    public static void promoteInlineExtents(MetadataBatch rows, List<ExtentRow> extents) {
+        groupByPack(extents).forEach((key, packed) -> {
+            for (PageExtents group : groupByPage(rows, key, packed)) {
+                group.extents.retainAll(new HashSet<>(group.page.inlineExtents()));
+                if (!group.extents.isEmpty()) {
+                    group.extents.forEach(rows::putExtent);
+                    rows.replacePackPage(group.page.withStoredExtents(group.extents));
+                }
+            }
+        });
+    }
+
     /** Only a log in log buckets has several copies. A transaction must not wait for the epoch record that lists them. */
     private static List<LogKey> listPossibleCopies(LogKey key, BucketRecord buckets) {
         Predicate<Integer> isLogBucket = index -> buckets.getRole(index) == BucketRecord.Role.LOG;
@@ -62,10 +76,9 @@ public final class ChunkReferences {
         int releasedCount = 0;
         for (PageExtents released : groupByPage(rows, key, extents)) {
             PackRow remainder = released.page.withoutExtents(released.extents);
-            releasedCount +=
-                    released.page.liveExtents().size() - remainder.liveExtents().size();
+            releasedCount += released.page.getLiveExtentCount() - remainder.getLiveExtentCount();
             rows.replacePackPage(remainder);
-            if (remainder.liveExtents().isEmpty()) {
+            if (remainder.getLiveExtentCount() == 0) {
                 emptiedPage = remainder;
             }
         }

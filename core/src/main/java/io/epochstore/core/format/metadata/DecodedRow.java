@@ -51,6 +51,7 @@ public record DecodedRow(
             case WRITERS -> codec.decodeWriter(row);
             case ATTRIBUTES -> AttributeTables.decodeAttribute(codec, row);
             case PACKS -> codec.decodePack(row);
+            case INLINE_PACKS -> InlineExtents.decodePackList(codec, row);
             case GARBAGE -> codec.decodeGarbage(row);
             case QUARANTINE -> codec.decodeQuarantine(row);
             case RULES -> codec.decodeValue(row, RuleCodec::readRule);

@@ -13,6 +13,7 @@ import io.epochstore.core.format.table.Row;
 import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.format.table.TableView;
 import io.epochstore.core.format.table.WriteBatch;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -125,6 +126,13 @@ public final class MetadataBatch extends MetadataView {
         }
     }
 
+    /** Returns whether {@link #updateSegment} changes more than the segment's own row. */
+    public static boolean changesSegmentIndexes(Optional<SegmentRow> storedRow, SegmentRow segment) {
+        return !segment.grace().isEmpty()
+                || (storedRow.isPresent() && !storedRow.get().grace().isEmpty())
+                || segment.affectsRetention(storedRow);
+    }
+
     /** Adds an entry that is due immediately. It reads nothing, so a later entry of the segment remains. */
     public void enqueueRetention(long segmentId) {
         changes.put(new Row(new RetentionRow(RetentionRow.IMMEDIATELY, segmentId).encodeKey(), new byte[0]));
@@ -195,7 +203,10 @@ public final class MetadataBatch extends MetadataView {
         }
     }
 
-    /** Removes a truncated extent. Compaction must use {@link #replaceExtents}: its output has the key of its last input. */
+    /**
+     * Removes a truncated extent. An inline one remains until {@link ChunkReferences#releaseExtents}. Compaction must use {@link
+     * #replaceExtents}: its output has the key of its last input.
+     */
     public void deleteExtent(ExtentRow extent) {
         changes.delete(RowCodec.encodeExtentKey(extent));
         if (extent.isInLog()) {
@@ -224,14 +235,47 @@ public final class MetadataBatch extends MetadataView {
     /** Adds a pack that has no row yet. */
     public void putPack(PackRow pack) {
         pack.splitIntoPages().forEach(page -> changes.put(RowCodec.encodePack(page)));
-        if (Arrays.compareUnsigned(RowCodec.encodePackKey(pack.key()), getPackHead()) < 0) {
-            putPackHead(pack.key());
+        lowerPackHead(pack.key());
+    }
+
+    /** Adds a pack that has no row yet to the packs with inline extents. {@link #putInlinePage} then adds its pages. */
+    public void listInlinePack(PackKey key) {
+        List<PackKey> packs = new ArrayList<>(getInlineExtents().listPacks());
+        packs.add(key);
+        changes.put(InlineExtents.encodePackList(packs));
+        lowerPackHead(key);
+    }
+
+    public void putInlinePage(PackRow page) {
+        changes.put(RowCodec.encodePack(page));
+    }
+
+    /** Removes {@code key} from the packs with inline extents, if it has none left. */
+    public void unlistPackWithoutInlineExtents(PackKey key) {
+        List<PackKey> packs = new ArrayList<>(getInlineExtents().listPacks());
+        if (!packs.remove(key)
+                || getInlineExtents()
+                        .scanExtents(List.of(key), 0, Long.MAX_VALUE)
+                        .findFirst()
+                        .isPresent()) {
+            return;
+        }
+        if (packs.isEmpty()) {
+            changes.delete(Table.INLINE_PACKS.encodeKey());
+        } else {
+            changes.put(InlineExtents.encodePackList(packs));
+        }
+    }
+
+    private void lowerPackHead(PackKey key) {
+        if (Arrays.compareUnsigned(RowCodec.encodePackKey(key), getPackHead()) < 0) {
+            putPackHead(key);
         }
     }
 
     /** Replaces the stored page with the range of {@code page}, or deletes it if {@code page} is empty. */
     void replacePackPage(PackRow page) {
-        if (page.liveExtents().isEmpty()) {
+        if (page.getLiveExtentCount() == 0) {
             changes.delete(RowCodec.encodePackPageKey(page));
         } else {
             changes.put(RowCodec.encodePack(page));
@@ -241,6 +285,7 @@ public final class MetadataBatch extends MetadataView {
     /** Removes a pack that has at most a row for all segments, and moves the head past its tombstones. */
     void deletePack(PackKey key) {
         changes.delete(RowCodec.encodePackKey(key));
+        unlistPackWithoutInlineExtents(key);
         putPackHead(scanPackPages().findFirst().map(PackRow::key).orElse(key));
     }
 

@@ -56,11 +56,20 @@ public sealed class MetadataView permits MetadataBatch {
 
     /** Returns an empty batch of changes to this version. */
     public MetadataBatch newBatch() {
-        return new MetadataBatch(codec, rows, new WriteBatch());
+        return newBatch(new WriteBatch());
+    }
+
+    /** Returns a batch that continues {@code changes} on this version. */
+    public MetadataBatch newBatch(WriteBatch changes) {
+        return new MetadataBatch(codec, rows, changes);
     }
 
     public AttributeTables getAttributes() {
         return new AttributeTables(codec, rows);
+    }
+
+    public InlineExtents getInlineExtents() {
+        return new InlineExtents(codec, rows);
     }
 
     public long getCounter(Counter counter) {
@@ -220,17 +229,27 @@ public sealed class MetadataView permits MetadataBatch {
 
     /** Scans the extents of a segment that end after {@code offset}. */
     public Stream<ExtentRow> scanExtents(long segmentId, long offset) {
-        return rows.scan(Table.EXTENTS.encodeKey(segmentId, offset + 1), Table.EXTENTS.getEnd(segmentId))
+        Stream<ExtentRow> stored = rows.scan(
+                        Table.EXTENTS.encodeKey(segmentId, offset + 1), Table.EXTENTS.getEnd(segmentId))
                 .map(codec::decodeExtent);
+        return getInlineExtents().completeScan(stored, segmentId, offset);
     }
 
-    /** Scans the extents of all segments. */
+    /** Scans the extents of all segments, except the inline ones. */
     public Stream<ExtentRow> scanAllExtents() {
         return scanTable(Table.EXTENTS).map(codec::decodeExtent);
     }
 
     /** Returns the extent that contains the byte at {@code offset}. */
     public Optional<ExtentRow> findExtent(long segmentId, long offset) {
+        return findStoredExtent(segmentId, offset)
+                .or(() -> getInlineExtents()
+                        .scanSegment(segmentId, offset)
+                        .findFirst()
+                        .filter(extent -> extent.startOffset() <= offset));
+    }
+
+    private Optional<ExtentRow> findStoredExtent(long segmentId, long offset) {
         // No extent is longer than this, so a lookup in a truncated prefix does not cross all of its tombstones.
         KeyBound end = Table.EXTENTS.getEnd(segmentId, LongMath.saturatedAdd(offset, Integer.MAX_VALUE));
         return rows.scan(Table.EXTENTS.encodeKey(segmentId, offset + 1), end)
@@ -247,7 +266,7 @@ public sealed class MetadataView permits MetadataBatch {
         long segmentId = key.segmentId();
         long offset = Math.max(key.startOffset(), getProgress(segmentId).markedOffset());
         return getSegment(segmentId).isPresent()
-                && findExtent(segmentId, offset)
+                && findStoredExtent(segmentId, offset)
                         .filter(extent -> !extent.isLost() && extent.chunk().equals(key))
                         .isPresent();
     }
@@ -294,12 +313,24 @@ public sealed class MetadataView permits MetadataBatch {
      * committed at or after {@code timeMillis}. Returns empty if no extent has such a byte. Costs as much as a lookup by offset.
      */
     public OptionalLong findOffsetByTime(long segmentId, long minOffset, long timeMillis) {
-        return rows.scan(
+        Optional<ExtentRow> stored = rows.scan(
                         Table.EXTENTS.encodeKey(segmentId, minOffset + 1),
                         codec.getExtentTimeBound(segmentId, timeMillis),
                         Table.EXTENTS.getEnd(segmentId))
-                .mapToLong(row -> Math.max(minOffset, codec.decodeExtent(row).findOffsetByTime(timeMillis)))
-                .findFirst();
+                .findFirst()
+                .map(codec::decodeExtent);
+        // Commit times never decrease, so no earlier extent qualifies if this one starts before the time.
+        boolean isFirst = stored.filter(extent ->
+                        extent.startOffset() <= minOffset || extent.findOffsetByTime(timeMillis) > extent.startOffset())
+                .isPresent();
+        Stream<ExtentRow> inline = isFirst
+                ? Stream.empty()
+                : getInlineExtents()
+                        .scanSegment(segmentId, minOffset)
+                        .filter(extent -> extent.getLastCommitTimeMillis() >= timeMillis);
+        return Stream.concat(stored.stream(), inline)
+                .mapToLong(extent -> Math.max(minOffset, extent.findOffsetByTime(timeMillis)))
+                .min();
     }
 
     /** Returns whether an extent references {@code key}. */

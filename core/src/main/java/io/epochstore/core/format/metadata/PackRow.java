@@ -1,5 +1,7 @@
 package io.epochstore.core.format.metadata;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Lists;
 import io.epochstore.core.format.chunk.ChunkExtent;
 import io.epochstore.core.format.chunk.PackFormat;
@@ -7,7 +9,7 @@ import io.epochstore.core.format.layout.PackKey;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -19,17 +21,23 @@ import java.util.Set;
  * depend on the number of segments. The range of a page never changes.
  *
  * @param sizeBytes the size of the whole chunk
+ * @param storedExtents the live extents that have a row in {@link Table#EXTENTS}
+ * @param inlineExtents the other live extents, in ascending order of segment id and of position; see {@link InlineExtents}
  * @param lastSegmentId the inclusive end of the range
  */
 public record PackRow(
         PackKey key,
         int sizeBytes,
         long createTimeMillis,
-        List<LiveExtent> liveExtents,
+        List<LiveExtent> storedExtents,
+        List<ExtentRow> inlineExtents,
         long firstSegmentId,
         long lastSegmentId) {
     /** A pack with more extents than this has pages. */
     public static final int PAGE_EXTENTS = 16;
+
+    /** A page of inline extents has at least this many when it is written, unless it is the last. */
+    public static final int INLINE_PAGE_EXTENTS = 64;
 
     /** Identifies an extent in a pack. */
     public record LiveExtent(long segmentId, long startOffset, int length) {
@@ -43,25 +51,56 @@ public record PackRow(
     }
 
     public PackRow {
-        liveExtents = List.copyOf(liveExtents);
+        storedExtents = List.copyOf(storedExtents);
+        inlineExtents = List.copyOf(inlineExtents);
     }
 
     /** Creates a row that covers all segments. */
-    public PackRow(PackKey key, int sizeBytes, long createTimeMillis, List<LiveExtent> liveExtents) {
-        this(key, sizeBytes, createTimeMillis, liveExtents, 0, Long.MAX_VALUE);
+    public PackRow(PackKey key, int sizeBytes, long createTimeMillis, List<LiveExtent> storedExtents) {
+        this(key, sizeBytes, createTimeMillis, storedExtents, List.of(), 0, Long.MAX_VALUE);
+    }
+
+    /** Returns the page of the non-empty {@code extents}, which are all that the pack has in their range of segments. */
+    public static PackRow ofInlinePage(PackKey key, int sizeBytes, long createTimeMillis, List<ExtentRow> extents) {
+        return new PackRow(
+                key,
+                sizeBytes,
+                createTimeMillis,
+                List.of(),
+                extents,
+                extents.getFirst().segmentId(),
+                extents.getLast().segmentId());
     }
 
     /** Returns the row that covers all segments, given all remaining {@code pages} of one pack. */
     static PackRow joinPages(List<PackRow> pages) {
-        List<LiveExtent> extents = new ArrayList<>();
-        pages.forEach(page -> extents.addAll(page.liveExtents));
+        List<LiveExtent> stored = new ArrayList<>();
+        List<ExtentRow> inline = new ArrayList<>();
+        for (PackRow page : pages) {
+            stored.addAll(page.storedExtents);
+            inline.addAll(page.inlineExtents);
+        }
         PackRow first = pages.getFirst();
-        return new PackRow(first.key, first.sizeBytes, first.createTimeMillis, extents);
+        return new PackRow(first.key, first.sizeBytes, first.createTimeMillis, stored, inline, 0, Long.MAX_VALUE);
+    }
+
+    /** Returns the stored and the inline extents. */
+    public List<LiveExtent> liveExtents() {
+        if (inlineExtents.isEmpty()) {
+            return storedExtents;
+        }
+        List<LiveExtent> extents = new ArrayList<>(storedExtents);
+        inlineExtents.forEach(extent -> extents.add(LiveExtent.of(extent)));
+        return extents;
+    }
+
+    int getLiveExtentCount() {
+        return storedExtents.size() + inlineExtents.size();
     }
 
     public long getLiveBytes() {
         long liveBytes = 0;
-        for (LiveExtent extent : liveExtents) {
+        for (LiveExtent extent : liveExtents()) {
             liveBytes += extent.length;
         }
         return liveBytes;
@@ -70,7 +109,7 @@ public record PackRow(
     /** Returns the bytes of the extents that were truncated, deleted or compacted. The row must cover all segments. */
     public int computeUnreferencedBytes() {
         List<ChunkExtent> extents = Lists.transform(
-                liveExtents,
+                liveExtents(),
                 live -> new ChunkExtent(live.segmentId, live.startOffset, live.length, key, /* position= */ 0));
         return extents.isEmpty() ? sizeBytes : Math.max(0, sizeBytes - PackFormat.computeObjectSize(extents));
     }
@@ -83,12 +122,13 @@ public record PackRow(
         return firstSegmentId == 0 && lastSegmentId == Long.MAX_VALUE;
     }
 
-    /** Returns the rows that store a new pack. The extents of one segment share a page. */
+    /** Returns the rows that store a new pack without inline extents. The extents of one segment share a page. */
     List<PackRow> splitIntoPages() {
-        if (liveExtents.size() <= PAGE_EXTENTS) {
+        checkState(inlineExtents.isEmpty(), "pack %s has inline extents", key);
+        if (storedExtents.size() <= PAGE_EXTENTS) {
             return List.of(this);
         }
-        List<LiveExtent> sorted = new ArrayList<>(liveExtents);
+        List<LiveExtent> sorted = new ArrayList<>(storedExtents);
         sorted.sort(Comparator.comparingLong(LiveExtent::segmentId));
         List<PackRow> pages = new ArrayList<>();
         int firstIndex = 0;
@@ -97,7 +137,8 @@ public record PackRow(
             if (endIndex == sorted.size()
                     || (endIndex - firstIndex >= PAGE_EXTENTS && sorted.get(endIndex).segmentId != lastId)) {
                 List<LiveExtent> extents = sorted.subList(firstIndex, endIndex);
-                pages.add(new PackRow(key, sizeBytes, createTimeMillis, extents, extents.getFirst().segmentId, lastId));
+                pages.add(new PackRow(
+                        key, sizeBytes, createTimeMillis, extents, List.of(), extents.getFirst().segmentId, lastId));
                 firstIndex = endIndex;
             }
         }
@@ -106,8 +147,21 @@ public record PackRow(
 
     /** Returns this row without {@code extents}. */
     PackRow withoutExtents(Collection<ExtentRow> extents) {
-        Set<LiveExtent> remaining = new LinkedHashSet<>(liveExtents);
-        extents.forEach(extent -> remaining.remove(LiveExtent.of(extent)));
-        return new PackRow(key, sizeBytes, createTimeMillis, List.copyOf(remaining), firstSegmentId, lastSegmentId);
+        Set<LiveExtent> removed = new HashSet<>();
+        extents.forEach(extent -> removed.add(LiveExtent.of(extent)));
+        List<LiveExtent> stored = new ArrayList<>(storedExtents);
+        stored.removeIf(removed::contains);
+        List<ExtentRow> inline = new ArrayList<>(inlineExtents);
+        inline.removeIf(extent -> removed.contains(LiveExtent.of(extent)));
+        return new PackRow(key, sizeBytes, createTimeMillis, stored, inline, firstSegmentId, lastSegmentId);
+    }
+
+    /** Returns this row with {@code extents} among the stored ones. */
+    PackRow withStoredExtents(Collection<ExtentRow> extents) {
+        PackRow others = withoutExtents(extents);
+        List<LiveExtent> stored = new ArrayList<>(others.storedExtents);
+        extents.forEach(extent -> stored.add(LiveExtent.of(extent)));
+        return new PackRow(
+                key, sizeBytes, createTimeMillis, stored, others.inlineExtents, firstSegmentId, lastSegmentId);
     }
 }

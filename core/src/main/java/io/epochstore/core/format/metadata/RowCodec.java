@@ -32,6 +32,7 @@ public final class RowCodec {
     private static final int SEGMENT_GRACE_TAG = 19;
     private static final int PACK_PAGE_KEY_BYTES = 1 + 4 * Long.BYTES;
     private static final int EXTENT_ZSTD_ENCODING_TAG = 10;
+    private static final int PACK_INLINE_EXTENTS_TAG = 13;
 
     /** The index of a state is its stored code. */
     private static final List<SegmentRow.State> STATES =
@@ -106,7 +107,7 @@ public final class RowCodec {
         return decodeValue(row, BinaryReader::readVarLong);
     }
 
-    static Row encodeSegment(SegmentRow segment) {
+    public static Row encodeSegment(SegmentRow segment) {
         BinaryWriter value = new BinaryWriter()
                 .writeString(segment.name())
                 .writeLong(segment.creationToken())
@@ -152,7 +153,7 @@ public final class RowCodec {
         });
     }
 
-    static Row encodeWriter(WriterRow writer) {
+    public static Row encodeWriter(WriterRow writer) {
         ImmutableLongArray offsets = writer.recentOffsets();
         BinaryWriter value = new BinaryWriter()
                 .writeVarLong(writer.generation())
@@ -228,13 +229,7 @@ public final class RowCodec {
     public static Row encodeExtent(ExtentRow extent) {
         BinaryWriter value = new BinaryWriter().writeVarInt(extent.length());
         extent.chunk().writeTo(value);
-        List<TimeIndex.Sample> samples = extent.timeIndex().samples();
-        TimeIndex.Sample last = samples.getLast();
-        value.writeVarInt(extent.position())
-                .writeList(
-                        samples.subList(0, samples.size() - 1),
-                        (sample, writer) -> writer.writeVarLong(last.endOffset() - sample.endOffset())
-                                .writeVarLong(last.timeMillis() - sample.timeMillis()));
+        writeEarlierSamples(value.writeVarInt(extent.position()), extent.timeIndex());
         if (extent.encoding() instanceof ZstdEncoding encoding) {
             TaggedFields.writeField(value, EXTENT_ZSTD_ENCODING_TAG, encoding::writeTo);
         }
@@ -248,22 +243,38 @@ public final class RowCodec {
             int length = value.readVarInt();
             ChunkKey chunk = ChunkKey.readFrom(value, containerId);
             int position = value.readVarInt();
-            List<TimeIndex.Sample> samples = new ArrayList<>(value.readList(reader ->
-                    new TimeIndex.Sample(endOffset - reader.readVarLong(), timeMillis - reader.readVarLong())));
-            samples.add(new TimeIndex.Sample(endOffset, timeMillis));
+
             var extent = new ExtentRow(
                     Table.decodeField(row.getKey(), 0),
                     endOffset - length,
                     length,
                     chunk,
                     position,
-                    new TimeIndex(samples),
+                    readTimeIndex(value, endOffset, timeMillis),
                     TaggedFields.readFrom(value, EXTENT_ZSTD_ENCODING_TAG)
                             .<ExtentEncoding>readField(EXTENT_ZSTD_ENCODING_TAG, ZstdEncoding::readFrom)
                             .orElse(RawEncoding.INSTANCE));
             // The location validates the position, the key and the encoding.
             return extent.isDamaged() ? extent : ExtentRow.of(extent.getLocation(), extent.timeIndex());
         });
+    }
+
+    /** Writes all samples but the last, relative to that one. */
+    static void writeEarlierSamples(BinaryWriter value, TimeIndex timeIndex) {
+        List<TimeIndex.Sample> samples = timeIndex.samples();
+        TimeIndex.Sample last = samples.getLast();
+        value.writeList(
+                samples.subList(0, samples.size() - 1),
+                (sample, writer) -> writer.writeVarLong(last.endOffset() - sample.endOffset())
+                        .writeVarLong(last.timeMillis() - sample.timeMillis()));
+    }
+
+    /** Reads what {@link #writeEarlierSamples} has written, given the last sample. */
+    static TimeIndex readTimeIndex(BinaryReader value, long endOffset, long timeMillis) {
+        List<TimeIndex.Sample> samples = new ArrayList<>(value.readList(
+                reader -> new TimeIndex.Sample(endOffset - reader.readVarLong(), timeMillis - reader.readVarLong())));
+        samples.add(new TimeIndex.Sample(endOffset, timeMillis));
+        return new TimeIndex(samples);
     }
 
     static byte[] encodeDamagedExtentKey(ExtentRow extent) {
@@ -295,21 +306,36 @@ public final class RowCodec {
                 .writeVarInt(pack.sizeBytes())
                 .writeVarLong(pack.createTimeMillis())
                 .writeList(
-                        pack.liveExtents(),
+                        pack.storedExtents(),
                         (extent, writer) -> writer.writeVarLong(extent.segmentId())
                                 .writeVarLong(extent.startOffset())
                                 .writeVarInt(extent.length()));
+        if (!pack.inlineExtents().isEmpty()) {
+            TaggedFields.writeField(
+                    value,
+                    PACK_INLINE_EXTENTS_TAG,
+                    field -> InlineExtentCodec.writeExtents(field, pack.inlineExtents()));
+        }
         return new Row(encodePackPageKey(pack), value.toByteArray());
     }
 
     /** Decodes one page of a pack. A tombstone is a page without extents. */
     public PackRow decodePack(Row row) {
+        return decodePack(row, 0, Long.MAX_VALUE);
+    }
+
+    /** Decodes only those inline extents of a page that belong to an inclusive range of segments. */
+    List<ExtentRow> decodeInlineExtents(Row page, long minSegmentId, long maxSegmentId) {
+        return decodePack(page, minSegmentId, maxSegmentId).inlineExtents();
+    }
+
+    private PackRow decodePack(Row row, long minInlineId, long maxInlineId) {
         byte[] key = row.getKey();
         boolean hasRange = key.length >= PACK_PAGE_KEY_BYTES;
         long firstSegmentId = hasRange ? decodeKeyField(key, 3) : 0;
         long lastSegmentId = hasRange ? decodeKeyField(key, 2) : Long.MAX_VALUE;
         if (row.isTombstone()) {
-            return new PackRow(decodePackKey(key), 0, 0, List.of(), firstSegmentId, lastSegmentId);
+            return new PackRow(decodePackKey(key), 0, 0, List.of(), List.of(), firstSegmentId, lastSegmentId);
         }
         return decodeValue(
                 row,
@@ -319,6 +345,12 @@ public final class RowCodec {
                         value.readVarLong(),
                         value.readList(reader -> new PackRow.LiveExtent(
                                 reader.readVarLong(), reader.readVarLong(), reader.readVarInt())),
+                        TaggedFields.readFrom(value, PACK_INLINE_EXTENTS_TAG)
+                                .readField(
+                                        PACK_INLINE_EXTENTS_TAG,
+                                        field -> InlineExtentCodec.readExtents(
+                                                field, decodePackKey(key), minInlineId, maxInlineId))
+                                .orElse(List.of()),
                         firstSegmentId,
                         lastSegmentId));
     }

@@ -42,7 +42,9 @@ public enum Table {
     PINS(20),
     PINNED_KEYS(21),
     LOST_AND_FOUND(22),
-    KNOWN_DAMAGE(25);
+    KNOWN_DAMAGE(25),
+    /** One row, which lists the packs that have {@link InlineExtents}. */
+    INLINE_PACKS(29);
 
     private static final List<Table> ALL = List.of(values());
 

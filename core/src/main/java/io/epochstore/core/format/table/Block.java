@@ -42,8 +42,8 @@ final class Block {
 
     /** Returns the row or tombstone with {@code key}. Compares keys in place, so it decodes no other row. */
     Optional<Row> findRow(byte[] key) {
-        int restartsNotAbove = BinarySearch.findPartitionPoint(
-                restartCount, restart -> Row.KEY_ORDER.compare(readRestartKey(restart), key) <= 0);
+        int restartsNotAbove =
+                BinarySearch.findPartitionPoint(restartCount, restart -> compareRestartKey(restart, key) <= 0);
         BinaryReader reader = openReader(Math.max(0, restartsNotAbove - 1));
         // The length of the common prefix of key and the previous row's key, which is smaller.
         int matchLength = 0;
@@ -66,15 +66,29 @@ final class Block {
     }
 
     private byte[] readRestartKey(int restart) {
+        return openRestartKey(restart).readBytes();
+    }
+
+    private int compareRestartKey(int restart, byte[] key) {
+        BinaryReader reader = openRestartKey(restart);
+        int keyOffset = skipSuffix(reader);
+        return Arrays.compareUnsigned(bytes, keyOffset, reader.getPosition(), key, 0, key.length);
+    }
+
+    private BinaryReader openRestartKey(int restart) {
         BinaryReader reader = openReader(restart);
-        reader.check(reader.readVarInt() == 0, "restart point %s has a shared prefix", restart);
-        return reader.readBytes();
+        if (reader.readVarInt() != 0) {
+            throw reader.newCorruption("restart point " + restart + " has a shared prefix");
+        }
+        return reader;
     }
 
     private BinaryReader openReader(int restart) {
         var reader = new BinaryReader(objectKey, bytes, 0, rowsSizeBytes);
         reader.skipBytes(ByteBuffer.wrap(bytes).getInt(rowsSizeBytes + restart * Integer.BYTES));
-        reader.check(reader.hasRemaining(), "restart point %s is at the end of the rows", restart);
+        if (!reader.hasRemaining()) {
+            throw reader.newCorruption("restart point " + restart + " is at the end of the rows");
+        }
         return reader;
     }
 

@@ -31,8 +31,8 @@ public record MergePlan(
         return inputs.stream().map(TableChunkDescriptor::key).toList();
     }
 
-    /** Returns the merges that an owner can start while exactly {@code chunks} are live. */
+    /** Returns the merges that a new owner can start while exactly {@code chunks} are live. */
     public static Stream<MergePlan> streamCandidates(TableSettings settings, List<TableChunkDescriptor> chunks) {
-        return new MergePolicy(settings, chunks).planMerges();
+        return new MergePolicy(settings, new Level1Capacity(settings).getFactor(chunks), chunks).planMerges();
     }
 }

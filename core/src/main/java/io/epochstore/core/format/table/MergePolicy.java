@@ -19,24 +19,34 @@ import java.util.stream.Stream;
  * <p>That chunk is the one whose key range has waited longest for a merge, so every tombstone reaches the row that it
  * deletes. Choosing the cheapest merge instead starves tombstones, which are small and spread over many chunks.
  *
- * <p>The choice depends only on the live chunks, and each merge is small and published alone. A takeover therefore
+ * <p>The choice depends only on the live chunks and {@link Level1Capacity}, and each merge is small and published alone. A takeover therefore
  * loses at most one merge, and the successor continues without further state.
  */
 final class MergePolicy {
     /** The limit on level-0 chunks, as a multiple of {@link TableSettings#level0MergeThreshold}. */
     private static final int LEVEL0_LIMIT_FACTOR = 8;
 
+    /** Leaves room below the limit for the publications during a merge. */
+    private static final int MAX_THRESHOLD_FACTOR = 6;
+
     private final TableSettings settings;
+    private final int level1Factor;
     private final NavigableMap<Integer, List<TableChunkDescriptor>> levels;
 
     MergePolicy(TableSettings settings, List<TableChunkDescriptor> chunks) {
+        this(settings, /* level1Factor= */ 1, chunks);
+    }
+
+    /** Level 1 holds {@code level1Factor} times the capacity in {@code settings}, and so does each deeper level. */
+    MergePolicy(TableSettings settings, int level1Factor, List<TableChunkDescriptor> chunks) {
+        this.level1Factor = level1Factor;
         this.settings = settings;
         levels = chunks.stream()
                 .collect(Collectors.groupingBy(TableChunkDescriptor::level, TreeMap::new, Collectors.toList()));
     }
 
     boolean isLevel0Full() {
-        return computeUtilization(0) >= LEVEL0_LIMIT_FACTOR;
+        return getLevel(0).size() >= LEVEL0_LIMIT_FACTOR * settings.level0MergeThreshold();
     }
 
     /** Returns the possible merges of the levels that exceed their capacity, the most urgent first. */
@@ -49,20 +59,30 @@ final class MergePolicy {
 
     private double computeUtilization(int level) {
         return level == 0
-                ? (double) getLevel(0).size() / settings.level0MergeThreshold()
+                ? (double) getLevel(0).size() / computeLevel0Threshold()
                 : (double) sumSizeBytes(getLevel(level)) / computeCapacityBytes(level);
+    }
+
+    /** Each merge of level 0 rewrites level 1, so a large level 1 waits for more chunks. */
+    private int computeLevel0Threshold() {
+        long factor = sumSizeBytes(getLevel(1)) / (2 * settings.level1SizeBytes());
+        return Math.clamp(factor, 1, MAX_THRESHOLD_FACTOR) * settings.level0MergeThreshold();
     }
 
     /** A row in an upper level can supersede one in the deepest, so their relative sizes bound the share of dead rows. */
     private long computeCapacityBytes(int level) {
-        long maxCapacityBytes = settings.getLevelCapacityBytes(level);
+        long maxCapacityBytes = computeMaxCapacityBytes(level);
         int deepestLevel = levels.lastKey();
         if (level == 1 || level == deepestLevel) {
             return maxCapacityBytes;
         }
         long shareBytes = sumSizeBytes(getLevel(deepestLevel))
                 / LongMath.saturatedPow(settings.levelSizeRatio(), deepestLevel - level);
-        return Math.clamp(shareBytes, settings.getLevelCapacityBytes(level - 1), maxCapacityBytes);
+        return Math.clamp(shareBytes, computeMaxCapacityBytes(level - 1), maxCapacityBytes);
+    }
+
+    private long computeMaxCapacityBytes(int level) {
+        return LongMath.saturatedMultiply(level1Factor, settings.getLevelCapacityBytes(level));
     }
 
     private Stream<MergePlan> planLevelMerges(int level) {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.UUID;
 
 /** Encodes rows, added in strictly increasing key order, as one table chunk. Not thread-safe. */
-final class TableChunkBuilder {
+public final class TableChunkBuilder {
     /** A complete chunk that is not yet in the store. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared, and the bytes are never modified.
     record EncodedChunk(TableChunkDescriptor descriptor, BlockIndex index, byte[] bytes) {}
@@ -25,7 +25,7 @@ final class TableChunkBuilder {
     private BlockBuilder block;
     private int blockOffset;
 
-    private TableChunkBuilder(int blockSizeBytes, Row firstRow) {
+    TableChunkBuilder(int blockSizeBytes, Row firstRow) {
         this.blockSizeBytes = blockSizeBytes;
         firstKey = firstRow.getKey();
         lastKey = firstKey;
@@ -61,11 +61,11 @@ final class TableChunkBuilder {
                 bytes);
     }
 
-    private boolean isFull(int targetSizeBytes) {
+    public boolean isFull(int targetSizeBytes) {
         return blockOffset + block.getSizeBytes() >= targetSizeBytes;
     }
 
-    private void addRow(Row row) {
+    public void addRow(Row row) {
         if (Row.KEY_ORDER.compare(lastKey, row.getKey()) >= 0) {
             throw new IllegalArgumentException("key %s is not above the previous key %s"
                     .formatted(

@@ -42,6 +42,7 @@ public final class TableStore {
     private final BlockCache cache;
     private final TableSettings settings;
     private final BlockLoader loader;
+    private final Level1Capacity level1;
 
     public TableStore(ContainerStore store, Scheduler scheduler, BlockCache cache, TableSettings settings) {
         this.store = store;
@@ -49,6 +50,7 @@ public final class TableStore {
         this.cache = cache;
         this.settings = settings;
         loader = new BlockLoader(store, scheduler, cache, settings);
+        level1 = new Level1Capacity(settings);
     }
 
     /** Returns a view of {@code chunks}. Makes no request. */
@@ -67,6 +69,16 @@ public final class TableStore {
         return uploadChunk(encodeChunk(batch.getRows().iterator(), Integer.MAX_VALUE, key, 0));
     }
 
+    /** Starts a level-0 chunk of rows that arrive in key order, and so need no batch. */
+    public TableChunkBuilder startChunk(Row firstRow) {
+        return new TableChunkBuilder(settings.blockSizeBytes(), firstRow);
+    }
+
+    /** Writes the rows of {@code builder} as the level-0 chunk {@code key}. */
+    public TableChunkDescriptor flush(TableChunkBuilder builder, TableKey key) {
+        return uploadChunk(builder.build(store.clusterId(), key, 0));
+    }
+
     /** Returns the most urgent merge of {@code chunks}, or empty if every level is within its capacity. */
     public Optional<MergePlan> planMerge(List<TableChunkDescriptor> chunks) {
         return planMerge(chunks, _ -> false);
@@ -74,7 +86,7 @@ public final class TableStore {
 
     /** Returns the most urgent merge that has no damaged input. */
     public Optional<MergePlan> planMerge(List<TableChunkDescriptor> chunks, Predicate<TableKey> isDamaged) {
-        return new MergePolicy(settings, chunks)
+        return new MergePolicy(settings, level1.getFactor(chunks), chunks)
                 .planMerges()
                 .filter(plan -> plan.getInputKeys().stream().noneMatch(isDamaged))
                 .findFirst();
@@ -102,6 +114,7 @@ public final class TableStore {
                 "expected %s outputKeys, found %s",
                 plan.maxOutputCount(),
                 outputKeys.size());
+        level1.recordMerge(plan);
         List<Iterator<Row>> sources = new ArrayList<>();
         List<SortedRun> runs = SortedRun.groupChunks(plan.inputs());
         for (SortedRun run : runs) {

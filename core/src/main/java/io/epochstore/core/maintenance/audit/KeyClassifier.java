@@ -132,7 +132,7 @@ public final class KeyClassifier {
             case TableKey table ->
                 classifyReference(
                         journal.tables().stream().anyMatch(live -> live.key().equals(table)));
-            case PackKey pack -> classifyReference(rows.getPack(pack).isPresent());
+            case PackKey pack -> classifyReference(rows.isReferenced(pack));
             case SegmentChunkKey chunk -> classifyReference(rows.isReferenced(chunk));
         };
     }

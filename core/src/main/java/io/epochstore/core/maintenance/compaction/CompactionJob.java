@@ -11,6 +11,7 @@ import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.read.range.ExtentReader;
 import io.epochstore.core.write.checkpoint.SegmentOffset;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The consecutive extents of one segment that become one segment chunk. */
@@ -23,13 +24,27 @@ record CompactionJob(List<ExtentRow> inputs) {
         for (int index = 1; index < inputs.size(); index++) {
             ExtentRow previous = inputs.get(index - 1);
             ExtentRow next = inputs.get(index);
-            checkArgument(
-                    next.segmentId() == previous.segmentId() && next.startOffset() == previous.getEndOffset(),
-                    "input %s does not continue %s",
-                    next,
-                    previous);
+            checkArgument(isConsecutive(previous, next), "input %s does not continue %s", next, previous);
         }
         inputs = List.copyOf(inputs);
+    }
+
+    /** Returns a job for each run of consecutive {@code extents}, which are in order of segment id and offset. */
+    static List<CompactionJob> groupConsecutive(List<ExtentRow> extents) {
+        List<CompactionJob> jobs = new ArrayList<>();
+        for (int firstIndex = 0, endIndex = 1; endIndex <= extents.size(); endIndex++) {
+            if (endIndex == extents.size()
+                    || endIndex - firstIndex == MAX_INPUTS
+                    || !isConsecutive(extents.get(endIndex - 1), extents.get(endIndex))) {
+                jobs.add(new CompactionJob(extents.subList(firstIndex, endIndex)));
+                firstIndex = endIndex;
+            }
+        }
+        return jobs;
+    }
+
+    private static boolean isConsecutive(ExtentRow previous, ExtentRow next) {
+        return next.segmentId() == previous.segmentId() && next.startOffset() == previous.getEndOffset();
     }
 
     long getSegmentId() {

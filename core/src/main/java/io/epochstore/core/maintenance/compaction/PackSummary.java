@@ -18,10 +18,11 @@ import java.util.stream.Stream;
 /**
  * The result of one scan of the packs. Packs have a maximum age, so the scan's cost does not depend on the history.
  *
+ * @param extentCount the live extents of all packs, to which the cost of the scan is proportional
  * @param segments the segments that have packed extents, in cyclic order of id from the scan's first segment
  * @param isComplete false if they exceed the scan's memory, so that {@code segments} has only the first ones
  */
-record PackSummary(CompactionBacklog backlog, List<PackedSegment> segments, boolean isComplete) {
+record PackSummary(CompactionBacklog backlog, long extentCount, List<PackedSegment> segments, boolean isComplete) {
     private static final double SPARSE_LIVE_FRACTION = 0.25;
 
     /**
@@ -51,6 +52,7 @@ record PackSummary(CompactionBacklog backlog, List<PackedSegment> segments, bool
                 permit::reserveSegments);
         List<List<PackedSegment>> sparsePacks = new ArrayList<>();
         long packCount = 0;
+        long extentCount = 0;
         long packedBytes = 0;
         long unreferencedBytes = 0;
         long oldestCreateTimeMillis = Long.MAX_VALUE;
@@ -62,8 +64,10 @@ record PackSummary(CompactionBacklog backlog, List<PackedSegment> segments, bool
             oldestCreateTimeMillis = Math.min(oldestCreateTimeMillis, pack.createTimeMillis());
             // A time in the future came from a wrong clock, and must not keep the pack until then.
             long ageMillis = Math.abs(timeMillis - pack.createTimeMillis());
-            List<PackedSegment> members = new ArrayList<>(pack.liveExtents().size());
-            for (PackRow.LiveExtent extent : pack.liveExtents()) {
+            List<PackRow.LiveExtent> extents = pack.liveExtents();
+            extentCount += extents.size();
+            List<PackedSegment> members = new ArrayList<>(extents.size());
+            for (PackRow.LiveExtent extent : extents) {
                 PackedSegment segment = isExcluded.test(pack.key(), extent)
                         ? null
                         : page.visitKey((extent.segmentId() - firstId) & Long.MAX_VALUE);
@@ -72,7 +76,9 @@ record PackSummary(CompactionBacklog backlog, List<PackedSegment> segments, bool
                     members.add(segment);
                 }
             }
-            if (ageMillis >= settings.minSparsePackAge().toMillis()
+            // A pack with inline extents is sparse during its merge, which frees it.
+            if (pack.inlineExtents().isEmpty()
+                    && ageMillis >= settings.minSparsePackAge().toMillis()
                     && liveBytes < SPARSE_LIVE_FRACTION * pack.sizeBytes()) {
                 sparsePacks.add(members);
             }
@@ -91,6 +97,7 @@ record PackSummary(CompactionBacklog backlog, List<PackedSegment> segments, bool
                 .toList();
         return new PackSummary(
                 new CompactionBacklog(packCount, packedBytes, unreferencedBytes, oldestCreateTimeMillis),
+                extentCount,
                 segments,
                 /* isComplete= */ !page.advance());
     }

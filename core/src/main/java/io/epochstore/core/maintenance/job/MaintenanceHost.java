@@ -1,6 +1,7 @@
 package io.epochstore.core.maintenance.job;
 
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.metadata.MetadataView;
@@ -37,6 +38,9 @@ public interface MaintenanceHost {
 
     /** Returns a new segment chunk key for each of {@code starts}, and blocks until their intents are durable. */
     List<SegmentChunkKey> acquireSegmentIntents(List<SegmentOffset> starts);
+
+    /** Returns a new pack key, and blocks until its intent is durable. */
+    PackKey acquirePackIntent();
 
     /**
      * Runs {@code body}, and returns its result when its changes are durable. The body may block on table reads, but it

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
 import io.epochstore.core.api.SegmentImports;
+import io.epochstore.core.format.metadata.ChunkReferences;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.TimeIndex;
@@ -56,6 +57,7 @@ public final class CommitTimeImport {
                 : rows.findExtent(segmentId, firstOffset - 1)
                         .map(ExtentRow::getLastCommitTimeMillis)
                         .orElse(0L);
+        ChunkReferences.promoteInlineExtents(rows, extents);
         for (ExtentRow extent : extents) {
             ExtentRow rewritten = extent.withTimeIndex(mergeSamples(extent, startOffset, timesByOffset, minTimeMillis));
             rows.replaceExtents(List.of(extent), rewritten);

@@ -4,19 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import com.google.common.primitives.Longs;
 import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.format.metadata.RowCodec;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.WriterRow;
+import io.epochstore.core.format.table.Row;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Derives the rows that the log of a snapshot changes, for a checkpoint. Blocks on table reads; single use.
@@ -31,6 +34,11 @@ public final class ChangedRows {
     public interface Output {
         /** Returns the batch for the next row. Its reads see all earlier rows. */
         MetadataBatch prepareBatch();
+
+        /** Takes a row whose key is above those of all earlier calls. Reads see it only after {@link #finishSortedRows}. */
+        void putSortedRow(Row row);
+
+        void finishSortedRows();
 
         /** Returns how much heap the rows of one page may take. */
         long getMaxPageBytes();
@@ -58,8 +66,10 @@ public final class ChangedRows {
         rows.writeSuspectInterval(output.prepareBatch());
         snapshot.log()
                 .forEach(chunk -> chunk.getHeader().getControlOperations().forEach(rows::writeNameAndPendingMark));
-        rows.writeSegments();
-        rows.writeWriters();
+        List<List<Long>> pages = rows.listSegmentPages();
+        pages.forEach(rows::writeSegments);
+        pages.forEach(rows::writeWriters);
+        output.finishSortedRows();
         AttributeRows.writeRows(Lists.transform(snapshot.log(), LiveChunk::getHeader), output::prepareBatch);
     }
 
@@ -99,33 +109,44 @@ public final class ChangedRows {
         }
     }
 
-    private void writeSegments() {
-        var page = new KeyPage<Long, Long>(maxPageSize, id -> id, this::reserveRows);
-        do {
-            log.forEach(chunk -> chunk.getHeader().segments().forEach(section -> page.visitKey(section.segmentId())));
-            Set<Long> segmentIds = page.getValues().keySet();
-            Map<Long, SegmentState> segments =
-                    snapshot.loadStoredSegments(segmentIds.stream().sorted().toList());
-            Map<Long, SegmentRow> storedRows = new HashMap<>();
-            segments.forEach((segmentId, segment) -> storedRows.put(segmentId, segment.toRow()));
-            for (LiveChunk chunk : log) {
-                for (SegmentOperations section : chunk.getHeader().segments()) {
-                    if (segmentIds.contains(section.segmentId())) {
-                        Snapshot.replaySegment(section, segments);
-                    }
-                }
+    /** Returns the ids of the log's segments in ascending order. A page has room for two writers of each segment. */
+    private List<List<Long>> listSegmentPages() {
+        long[] segmentIds = log.stream()
+                .flatMap(chunk -> chunk.getHeader().segments().stream())
+                .mapToLong(SegmentOperations::segmentId)
+                .sorted()
+                .toArray();
+        int distinctCount = 0;
+        for (long segmentId : segmentIds) {
+            if (distinctCount == 0 || segmentId != segmentIds[distinctCount - 1]) {
+                segmentIds[distinctCount++] = segmentId;
             }
-            segments.forEach((segmentId, segment) -> output.prepareBatch()
-                    .updateSegment(Optional.ofNullable(storedRows.get(segmentId)), segment.toRow()));
-        } while (page.advance());
+        }
+        return Lists.partition(Longs.asList(Arrays.copyOf(segmentIds, distinctCount)), Math.ceilDiv(maxPageSize, 2));
     }
 
-    /** Replays in log order: visiting the operations segment by segment would miss the processor's cache on each. */
-    private void writeWriters() {
+    private void writeSegments(List<Long> segmentIds) {
+        reserveRows(2 * segmentIds.size());
+        Map<Long, SegmentState> segments = snapshot.loadStoredSegments(segmentIds);
+        Map<Long, SegmentRow> storedRows = new HashMap<>();
+        segments.forEach((segmentId, segment) -> storedRows.put(segmentId, segment.toRow()));
+        forEachSection(segmentIds, section -> Snapshot.replaySegment(section, segments));
+        for (long segmentId : segmentIds) {
+            SegmentRow row = requireNonNull(segments.get(segmentId)).toRow();
+            Optional<SegmentRow> storedRow = Optional.ofNullable(storedRows.get(segmentId));
+            if (MetadataBatch.changesSegmentIndexes(storedRow, row)) {
+                output.prepareBatch().updateSegment(storedRow, row);
+            } else {
+                output.putSortedRow(RowCodec.encodeSegment(row));
+            }
+        }
+    }
+
+    private void writeWriters(List<Long> segmentIds) {
         var page =
                 new KeyPage<WriterKey, WriterRowBuilder>(maxPageSize, _ -> new WriterRowBuilder(), this::reserveRows);
         do {
-            log.forEach(chunk -> replayWriters(chunk.getHeader(), page));
+            forEachSection(segmentIds, section -> replayWriters(section, page));
             Map<WriterKey, WriterRowBuilder> writers = page.getValues();
             snapshot.tables()
                     .forEachWriter(
@@ -134,20 +155,27 @@ public final class ChangedRows {
         } while (page.advance());
     }
 
+    /** Replays in log order: visiting the operations segment by segment would miss the processor's cache on each. */
+    private void forEachSection(List<Long> pageIds, Consumer<SegmentOperations> action) {
+        log.forEach(chunk -> chunk.getHeader()
+                .sliceSegments(pageIds.getFirst(), pageIds.getLast())
+                .forEach(action));
+    }
+
     private void writeWriter(WriterKey key, WriterRowBuilder writer, Optional<WriterRow> storedRow) {
         if (!writer.isRemoved()) {
-            output.prepareBatch().putWriter(writer.build(key, storedRow));
+            output.putSortedRow(RowCodec.encodeWriter(writer.build(key, storedRow)));
         } else if (storedRow.isPresent()) {
             output.prepareBatch().deleteWriter(key);
         }
     }
 
-    private static void replayWriters(LogHeader header, KeyPage<WriterKey, WriterRowBuilder> page) {
-        header.forEachOperation(operation -> {
+    private static void replayWriters(SegmentOperations section, KeyPage<WriterKey, WriterRowBuilder> page) {
+        section.forEachOperation(operation -> {
             if (operation instanceof LogOperation.WriterOperation change) {
                 WriterRowBuilder writer = page.visitKey(change.getWriterKey());
                 if (writer != null) {
-                    writer.replay(change, header.commitTimeMillis());
+                    writer.replay(change, section.header().commitTimeMillis());
                 }
             }
         });

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -70,10 +71,20 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     /** Returns those of the segments that have a row, deleted ones included. */
     public Map<Long, SegmentState> loadSegments(List<Long> segmentIds) {
         Map<Long, SegmentState> segments = loadStoredSegments(segmentIds);
-        for (long segmentId : segmentIds) {
-            findSections(segmentId).forEach(section -> replaySegment(section.operations(), segments));
-        }
+        forEachSection(
+                segmentIds.stream().mapToLong(Long::longValue).distinct().toArray(),
+                section -> replaySegment(section, segments));
         return segments;
+    }
+
+    /** Visits the sections of {@code segmentIds} in log order, which keeps one header at a time in the processor's cache. */
+    private void forEachSection(long[] segmentIds, Consumer<SegmentOperations> action) {
+        for (LiveChunk chunk : log) {
+            LogHeader header = chunk.getHeader();
+            for (long segmentId : segmentIds) {
+                header.findSegment(segmentId).ifPresent(action);
+            }
+        }
     }
 
     /** Scans all segments in the order of their ids, deleted ones included. */
@@ -164,16 +175,14 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     public Map<WriterKey, WriterState> loadWriters(List<WriterKey> keys) {
         Map<WriterKey, WriterState> writers = new LinkedHashMap<>();
         keys.forEach(key -> writers.put(key, new WriterState()));
-        for (long segmentId : keys.stream().map(WriterKey::segmentId).distinct().toList()) {
-            for (Section section : findSections(segmentId)) {
-                for (LogOperation operation : section.operations().decodeOperations()) {
-                    if (operation instanceof LogOperation.WriterOperation change
-                            && writers.containsKey(change.getWriterKey())) {
-                        requireNonNull(writers.get(change.getWriterKey())).replay(change);
-                    }
+        forEachSection(keys.stream().mapToLong(WriterKey::segmentId).distinct().toArray(), section -> {
+            for (LogOperation operation : section.decodeOperations()) {
+                if (operation instanceof LogOperation.WriterOperation change
+                        && writers.containsKey(change.getWriterKey())) {
+                    requireNonNull(writers.get(change.getWriterKey())).replay(change);
                 }
             }
-        }
+        });
         tables.forEachWriter(
                 writers.keySet(), (key, row) -> row.ifPresent(requireNonNull(writers.get(key))::mergeStoredRow));
         writers.values().removeIf(writer -> writer.getGeneration() == 0);

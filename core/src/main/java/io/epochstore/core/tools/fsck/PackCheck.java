@@ -10,6 +10,7 @@ import io.epochstore.core.format.metadata.PackRow;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Verifies each pack once, for all of its live extents. */
 final class PackCheck {
@@ -37,16 +38,20 @@ final class PackCheck {
             context.verifyAll(
                     packs,
                     this::verifyPack,
-                    (version, pack) -> version.metadata().getPack(pack.key()).isPresent());
+                    (version, pack) -> version.metadata().isReferenced(pack.key()));
         }
     }
 
     private static LivePack resolveExtents(MetadataView metadata, PackRow row) {
-        List<ChunkExtent> extents = row.liveExtents().stream()
+        Stream<ExtentRow> stored = row.storedExtents().stream()
                 .flatMap(live -> metadata.findExtent(live.segmentId(), live.startOffset()).stream())
-                .filter(extent -> extent.isPacked() && extent.chunk().equals(row.key()))
-                .map(ExtentRow::getLocation)
-                .toList();
+                .filter(extent -> extent.isPacked() && extent.chunk().equals(row.key()));
+        // No lookup finds the inline extents of a pack that is not listed.
+        Stream<ExtentRow> inline = metadata.getInlineExtents().listPacks().contains(row.key())
+                ? row.inlineExtents().stream()
+                : Stream.empty();
+        List<ChunkExtent> extents =
+                Stream.concat(stored, inline).map(ExtentRow::getLocation).toList();
         return new LivePack(row.key(), row.liveExtents().size(), extents);
     }
 

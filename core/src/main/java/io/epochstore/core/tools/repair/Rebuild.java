@@ -208,6 +208,17 @@ final class Rebuild {
     }
 
     private Iterator<SourcePages.SurvivingExtent> iterateExtents() {
+        Comparator<SourcePages.SurvivingExtent> keyOrder = Comparator.comparing(
+                SourcePages.SurvivingExtent::row,
+                Comparator.comparingLong(ExtentRow::segmentId).thenComparingLong(ExtentRow::getEndOffset));
+        return Iterators.mergeSorted(
+                List.of(
+                        iterateStoredExtents(),
+                        rows.getInlineExtents().stream().sorted(keyOrder).iterator()),
+                keyOrder);
+    }
+
+    private Iterator<SourcePages.SurvivingExtent> iterateStoredExtents() {
         var codec = new RowCodec(context.getContainerId());
         return Iterators.transform(
                 Iterators.filter(
@@ -218,7 +229,7 @@ final class Rebuild {
                                 .map(codec::decodeExtent)
                                 .max(Comparator.comparingInt(ExtentRow::length).thenComparing(row -> !row.isPacked()))
                                 .orElseThrow(),
-                        !tables.isOutdated() && entry.lossCause().isEmpty(),
+                        tables.isExact(entry),
                         /* listed= */ false));
     }
 

@@ -24,6 +24,8 @@ import io.epochstore.core.state.segment.AttributeRows;
 import io.epochstore.core.state.segment.CommitTimeBound;
 import io.epochstore.core.state.segment.LiveChunk;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +63,7 @@ final class SurvivingRows {
     private final WriterDrafts writers = new WriterDrafts();
     private final List<SurvivingTables.Entry> nameEntries = new ArrayList<>();
     private final Map<PackKey, PackRow> packs = new HashMap<>();
+    private final List<SourcePages.SurvivingExtent> inlineExtents = new ArrayList<>();
     private final Set<ChunkKey> markedKeys = new HashSet<>();
     private boolean tailLost;
     private long nextSerial = 1;
@@ -158,6 +161,11 @@ final class SurvivingRows {
         return Optional.ofNullable(packs.get(key));
     }
 
+    /** Returns the extents that the surviving pages of packs hold, in no order. The rebuild gives them rows. */
+    List<SourcePages.SurvivingExtent> getInlineExtents() {
+        return inlineExtents;
+    }
+
     /** Returns whether a row marks {@code key}, so that a paused owner may delete it at any time. */
     boolean isMarked(ChunkKey key) {
         return markedKeys.contains(key);
@@ -213,7 +221,7 @@ final class SurvivingRows {
             case SEGMENT_PROGRESS -> addProgress(entry);
             case RULES -> addRule(entry);
             case WRITERS -> entry.streamValues().map(codec::decodeWriter).forEach(writers::mergeRow);
-            case PACKS -> entry.streamValues().map(codec::decodePack).forEach(page -> packs.put(page.key(), page));
+            case PACKS -> addPackPage(entry);
             case LOST_AND_FOUND ->
                 entry.findLikelyValue().map(codec::decodeLostAndFound).ifPresent(lostAndFound::addStoredRow);
             // No mark is copied, since the repair may reference its chunk. The audit finds them again after the
@@ -231,7 +239,7 @@ final class SurvivingRows {
                     }
                 });
             // The rebuild of the extents replaces these.
-            case PENDING_MARKS, DAMAGED_EXTENTS, KNOWN_DAMAGE -> {}
+            case PENDING_MARKS, DAMAGED_EXTENTS, KNOWN_DAMAGE, INLINE_PACKS -> {}
             // Without their counter, the next owner rebuilds them.
             case RETENTION_QUEUE, RETENTION_TIMES -> {}
             // Each segment row writes its entry.
@@ -244,6 +252,20 @@ final class SurvivingRows {
     private void addRule(SurvivingTables.Entry entry) {
         copyRow(entry);
         rulesVersion = Math.max(rulesVersion, Table.decodeField(entry.getKey(), 0));
+    }
+
+    /** A page only loses inline extents, so its version with the fewest is the latest. */
+    private void addPackPage(SurvivingTables.Entry entry) {
+        List<PackRow> versions = entry.streamValues().map(codec::decodePack).toList();
+        versions.forEach(page -> packs.put(page.key(), page));
+        if (!entry.hasTombstone()) {
+            Collections.min(
+                            versions,
+                            Comparator.comparingInt(page -> page.inlineExtents().size()))
+                    .inlineExtents()
+                    .forEach(extent -> inlineExtents.add(
+                            new SourcePages.SurvivingExtent(extent, tables.isExact(entry), /* listed= */ false)));
+        }
     }
 
     private void copyRow(SurvivingTables.Entry entry) {

@@ -161,6 +161,11 @@ final class SurvivingTables {
         return outdated;
     }
 
+    /** Returns whether no lost object can have replaced {@code entry}. */
+    boolean isExact(Entry entry) {
+        return !outdated && entry.lossCause().isEmpty();
+    }
+
     /** Returns whether any chunk, listed or not, has checkpointed the log beyond slot {@code logOffset} of {@code epoch}. */
     boolean hasCheckpointAfter(long epoch, long logOffset) {
         long position = LogPositions.computePosition(epoch, logOffset);

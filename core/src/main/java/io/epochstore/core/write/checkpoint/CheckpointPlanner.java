@@ -23,10 +23,15 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Assigns the payloads of a checkpoint to packs and segment chunks. Thread-safe. */
 record CheckpointPlanner(
-        EpochContext context, VersionSet versions, DirectChunkPolicy directChunks, Set<Long> directSegmentIds) {
+        EpochContext context,
+        VersionSet versions,
+        InlineSettings inline,
+        DirectChunkPolicy directChunks,
+        Set<Long> directSegmentIds) {
     /**
      * The size of a pack for each millisecond in which the checkpoint's log was written. A PUT carries about 90 MB/s, so
      * the parallel uploads hold the log in memory for a ninth of that time.
@@ -43,7 +48,10 @@ record CheckpointPlanner(
     private static final List<Duration> LIFETIME_BOUNDS =
             List.of(Duration.ofMinutes(4), Duration.ofMinutes(16), Duration.ofMinutes(64));
 
-    record PlannedChunk(ChunkKey key, List<SegmentRun> runs) {}
+    /** Inline extents cost a pack of their own, so they must save at least one in this many rows. */
+    private static final int MIN_INLINE_SHARE_DIVISOR = 4;
+
+    record PlannedChunk(ChunkKey key, List<SegmentRun> runs, boolean isInline) {}
 
     /** Allocates the chunks for the consecutive chunks {@code log}. Blocks on table reads. */
     List<PlannedChunk> planChunks(List<LogHeader> log, LogContents contents) {
@@ -58,7 +66,8 @@ record CheckpointPlanner(
         for (SegmentRun run : direct) {
             for (SegmentRun part : run.splitEvenly(MAX_CHUNK_BYTES)) {
                 if (contents.tryPrepareDirectRun(part, getPolicy.apply(part))) {
-                    directPlan.add(new PlannedChunk(versions.allocateSegmentChunkKey(part.getStart()), List.of(part)));
+                    directPlan.add(new PlannedChunk(
+                            versions.allocateSegmentChunkKey(part.getStart()), List.of(part), /* isInline= */ false));
                 } else {
                     packed.add(part);
                 }
@@ -66,19 +75,45 @@ record CheckpointPlanner(
         }
         packed.sort(Comparator.comparingLong(SegmentRun::getSegmentId)
                 .thenComparingLong(run -> run.getStart().offset()));
-        groupByLifetime(packed, getPolicy).forEach(runs -> planPacks(runs, targetBytes, plan));
+        Predicate<SegmentRun> isInline = selectInlineRuns(packed, getPolicy);
+        planPacks(packed.stream().filter(isInline).toList(), targetBytes, /* isInline= */ true, plan);
+        packed.removeIf(isInline);
+        groupByLifetime(packed, getPolicy).forEach(runs -> planPacks(runs, targetBytes, /* isInline= */ false, plan));
         // The packs are uploaded while the segment chunks are compressed.
         plan.addAll(directPlan);
         return plan;
     }
 
-    private void planPacks(List<SegmentRun> runs, int targetBytes, List<PlannedChunk> plan) {
+    /** Short-lived extents keep their rows: they expire before a merge would pay, and retention looks up each several times. */
+    private Predicate<SegmentRun> selectInlineRuns(
+            List<SegmentRun> runs, Function<SegmentRun, RetentionPolicy> getPolicy) {
+        Predicate<SegmentRun> isCandidate =
+                run -> run.getLength() <= inline.maxExtentBytes() && classifyLifetime(getPolicy.apply(run)) == 0;
+        long minCount = Math.max(inline.minExtentCount(), runs.size() / MIN_INLINE_SHARE_DIVISOR);
+        return runs.stream().filter(isCandidate).count() >= minCount && acceptsInlinePack() ? isCandidate : _ -> false;
+    }
+
+    private boolean acceptsInlinePack() {
+        try {
+            return context.readLatest(
+                                    versions::getCurrent,
+                                    version -> version.metadata()
+                                            .getInlineExtents()
+                                            .listPacks())
+                            .size()
+                    < inline.getMaxPackCount();
+        } catch (CorruptObjectException _) {
+            return false;
+        }
+    }
+
+    private void planPacks(List<SegmentRun> runs, int targetBytes, boolean isInline, List<PlannedChunk> plan) {
         List<SegmentRun> packRuns = new ArrayList<>();
         int sizeBytes = 0;
         for (SegmentRun run : runs) {
             for (SegmentRun part : run.splitEvenly(Math.min(targetBytes, ExtentFetch.MAX_REQUEST_BYTES))) {
                 if (sizeBytes > 0 && sizeBytes + part.getLength() > targetBytes) {
-                    plan.add(new PlannedChunk(versions.allocatePackKey(), packRuns));
+                    plan.add(new PlannedChunk(versions.allocatePackKey(), packRuns, isInline));
                     packRuns = new ArrayList<>();
                     sizeBytes = 0;
                 }
@@ -86,7 +121,9 @@ record CheckpointPlanner(
                 sizeBytes += part.getLength();
             }
         }
-        plan.add(new PlannedChunk(versions.allocatePackKey(), packRuns));
+        if (!packRuns.isEmpty()) {
+            plan.add(new PlannedChunk(versions.allocatePackKey(), packRuns, isInline));
+        }
     }
 
     private static Collection<List<SegmentRun>> groupByLifetime(

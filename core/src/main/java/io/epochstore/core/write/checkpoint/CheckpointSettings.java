@@ -9,13 +9,19 @@ import java.time.Duration;
  *
  * @param logBytes the log size that starts a checkpoint, and the most that one covers unless it is a single log chunk
  * @param logChunks the number of log chunks that starts a checkpoint
- * @param maxDelay the longest that a commit or a transaction waits for a checkpoint to start
+ * @param maxDelay the longest that a commit or a transaction waits for a checkpoint to start; twice that for a commit of a
+ *     container with many slow segments
  * @param segmentChunkBytes the size from which a segment's bytes always bypass the packs, and the mean size of segment
  *     chunks that smaller ones must preserve to do so
  * @param maxConcurrency the most checkpoints that are started and not yet published
  */
 public record CheckpointSettings(
-        int logBytes, int logChunks, Duration maxDelay, int segmentChunkBytes, int maxConcurrency) {
+        int logBytes,
+        int logChunks,
+        Duration maxDelay,
+        int segmentChunkBytes,
+        int maxConcurrency,
+        InlineSettings inline) {
     /** The size of a full pack or segment chunk. */
     public static final int MAX_CHUNK_BYTES = 64_000_000;
 
@@ -37,5 +43,14 @@ public record CheckpointSettings(
                 segmentChunkBytes,
                 maxConcurrency);
         checkArgument(!maxDelay.isNegative(), "maxDelay %s is negative", maxDelay);
+    }
+
+    public CheckpointSettings(
+            int logBytes, int logChunks, Duration maxDelay, int segmentChunkBytes, int maxConcurrency) {
+        this(logBytes, logChunks, maxDelay, segmentChunkBytes, maxConcurrency, InlineSettings.DEFAULT);
+    }
+
+    public CheckpointSettings withInline(InlineSettings newInline) {
+        return new CheckpointSettings(logBytes, logChunks, maxDelay, segmentChunkBytes, maxConcurrency, newInline);
     }
 }

@@ -27,11 +27,17 @@ final class CheckpointUploader {
     private final MemoryBudget recoveryBudget;
     private final MemoryBudget heapBudget;
     private final DirectChunkPolicy directChunks;
+    private final InlineSettings inline;
     private final Set<Long> directSegmentIds = new HashSet<>();
 
     /** Creates an uploader that charges its own buffers to {@code recoveryBudget}, which appends cannot exhaust. */
     CheckpointUploader(
-            VersionSet versions, MemoryBudget recoveryBudget, MemoryBudget heapBudget, DirectChunkPolicy directChunks) {
+            VersionSet versions,
+            MemoryBudget recoveryBudget,
+            MemoryBudget heapBudget,
+            InlineSettings inline,
+            DirectChunkPolicy directChunks) {
+        this.inline = inline;
         this.heapBudget = heapBudget;
         this.versions = versions;
         this.recoveryBudget = recoveryBudget;
@@ -68,7 +74,7 @@ final class CheckpointUploader {
     private UploadedCheckpoint uploadContents(CheckpointAttempt attempt, LogContents contents) {
         EpochContext context = attempt.getContext();
         List<LiveChunk> log = attempt.getLog();
-        var planner = new CheckpointPlanner(context, versions, directChunks, directSegmentIds);
+        var planner = new CheckpointPlanner(context, versions, inline, directChunks, directSegmentIds);
         List<PlannedChunk> plan = planner.planChunks(Lists.transform(log, LiveChunk::getHeader), contents);
         attempt.commitIntents(Lists.transform(plan, PlannedChunk::key));
         List<UploadedChunk> uploaded;
@@ -81,16 +87,14 @@ final class CheckpointUploader {
         }
         var checkpoint = new UploadedCheckpoint(log, new ArrayList<>(), new ArrayList<>());
         for (int index = 0; index < plan.size(); index++) {
-            checkpoint
-                    .chunks()
-                    .add(describeChunk(
-                            context, uploaded.get(index), plan.get(index).runs()));
+            checkpoint.chunks().add(describeChunk(context, uploaded.get(index), plan.get(index)));
         }
         log.forEach(chunk -> checkpoint.damagedExtents().addAll(contents.getDamagedExtents(chunk.getHeader())));
         return checkpoint;
     }
 
-    private static DataChunk describeChunk(EpochContext context, UploadedChunk chunk, List<SegmentRun> runs) {
+    private static DataChunk describeChunk(EpochContext context, UploadedChunk chunk, PlannedChunk planned) {
+        List<SegmentRun> runs = planned.runs();
         List<ExtentRow> extents = new ArrayList<>(runs.size());
         for (int index = 0; index < runs.size(); index++) {
             extents.add(ExtentRow.of(chunk.extents().get(index), runs.get(index).createTimeIndex()));
@@ -102,6 +106,7 @@ final class CheckpointUploader {
                 chunk.sizeBytes(),
                 timeMillis,
                 new EncodedExtents(context.store().containerId(), extents),
+                planned.isInline(),
                 chunk.abandonedKeys());
     }
 }

@@ -1,16 +1,20 @@
 package io.epochstore.core.write.checkpoint;
 
+import com.google.common.primitives.Ints;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.table.Row;
+import io.epochstore.core.format.table.TableChunkBuilder;
 import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.ChangedRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the rows of one publication as level-0 table chunks, normally one. Confined to the publisher's task.
@@ -24,6 +28,7 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
     // Fractions of a reservation. Encoding a batch takes twice its size again.
     private static final int PAGE_DIVISOR = 2;
     private static final int BATCH_DIVISOR = 6;
+
     private static final int UNRESERVED_DIVISOR = 32;
 
     private final EpochContext context;
@@ -35,6 +40,11 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
     private final List<TableChunkDescriptor> writtenChunks = new ArrayList<>();
     private MetadataBatch batch;
     private boolean reserved;
+
+    /** The sorted rows that did not fit in the batch. Encoded, they take a third of the heap. */
+    private @Nullable TableChunkBuilder sortedRows;
+
+    private boolean bypassesBatch;
 
     /** {@code takeKey} blocks until it can return an unused key whose intent is durable. */
     Level0Writer(
@@ -63,11 +73,34 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
         reserveMemory(batchBytes);
         if (batchBytes > reservationBytes / BATCH_DIVISOR) {
             flushBatch();
-            List<TableChunkDescriptor> chunks = new ArrayList<>(baseChunks);
-            chunks.addAll(writtenChunks);
-            batch = new MetadataView(context.store().containerId(), tableStore.openView(chunks)).newBatch();
+            batch = openWrittenRows().newBatch();
         }
         return batch;
+    }
+
+    @Override
+    public void putSortedRow(Row row) {
+        long batchBytes = batch.getChanges().estimateHeapBytes();
+        reserveMemory(batchBytes);
+        bypassesBatch |= batchBytes > reservationBytes / BATCH_DIVISOR;
+        if (!bypassesBatch) {
+            batch.getChanges().put(row);
+        } else if (sortedRows == null) {
+            sortedRows = tableStore.startChunk(row);
+        } else {
+            sortedRows.addRow(row);
+            if (sortedRows.isFull(Ints.saturatedCast(reservationBytes / BATCH_DIVISOR))) {
+                flushSortedRows();
+            }
+        }
+    }
+
+    @Override
+    public void finishSortedRows() {
+        if (bypassesBatch) {
+            flushSortedRows();
+            batch = openWrittenRows().newBatch(batch.getChanges());
+        }
     }
 
     @Override
@@ -96,6 +129,19 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
     public void close() {
         if (reserved) {
             budget.release(reservationBytes);
+        }
+    }
+
+    private MetadataView openWrittenRows() {
+        List<TableChunkDescriptor> chunks = new ArrayList<>(baseChunks);
+        chunks.addAll(writtenChunks);
+        return new MetadataView(context.store().containerId(), tableStore.openView(chunks));
+    }
+
+    private void flushSortedRows() {
+        if (sortedRows != null) {
+            writtenChunks.add(tableStore.flush(sortedRows, takeKey.get()));
+            sortedRows = null;
         }
     }
 

@@ -7,6 +7,7 @@ import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.PackRow;
 import io.epochstore.core.state.segment.ChangedRows;
@@ -53,6 +54,33 @@ final class Publication implements Transaction {
     }
 
     private void addDataChunk(UploadedCheckpoint.DataChunk chunk) {
+        if (chunk.isInline()) {
+            addInlinePack((PackKey) chunk.key(), chunk);
+        } else {
+            addExtentRows(chunk);
+        }
+        publishIntent(chunk.key());
+        chunk.abandonedKeys().forEach(this::abandonIntent);
+    }
+
+    private void addInlinePack(PackKey key, UploadedCheckpoint.DataChunk chunk) {
+        List<ExtentRow> page = new ArrayList<>();
+        Runnable finishPage = () -> {
+            tables.prepareBatch()
+                    .putInlinePage(PackRow.ofInlinePage(key, chunk.sizeBytes(), chunk.createTimeMillis(), page));
+            page.clear();
+        };
+        tables.prepareBatch().listInlinePack(key);
+        chunk.extents().forEachExtent(extent -> {
+            if (page.size() >= PackRow.INLINE_PAGE_EXTENTS && page.getLast().segmentId() != extent.segmentId()) {
+                finishPage.run();
+            }
+            page.add(extent);
+        });
+        finishPage.run();
+    }
+
+    private void addExtentRows(UploadedCheckpoint.DataChunk chunk) {
         List<PackRow.LiveExtent> liveExtents = new ArrayList<>();
         chunk.extents().forEachExtent(extent -> {
             tables.prepareBatch().putExtent(extent);
@@ -61,8 +89,6 @@ final class Publication implements Transaction {
         if (chunk.key() instanceof PackKey key) {
             tables.prepareBatch().putPack(new PackRow(key, chunk.sizeBytes(), chunk.createTimeMillis(), liveExtents));
         }
-        publishIntent(chunk.key());
-        chunk.abandonedKeys().forEach(this::abandonIntent);
     }
 
     private LogKey getLogStart() {

@@ -230,7 +230,10 @@ public final class Publisher implements AutoCloseable {
             if (!batch.checkpoints.isEmpty()) {
                 publication.addCheckpoints(batch.checkpoints);
             }
-            batch.transactions.forEach(transaction -> transaction.accept(publication));
+            for (Consumer<Transaction> transaction : batch.transactions) {
+                tables.prepareBatch();
+                transaction.accept(publication);
+            }
             List<TableChunkDescriptor> chunks = tables.finishChunks();
             if (!chunks.isEmpty()) {
                 reservedTableKey = versions.allocateTableKey();

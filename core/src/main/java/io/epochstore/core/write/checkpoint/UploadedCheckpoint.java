@@ -16,8 +16,14 @@ record UploadedCheckpoint(List<LiveChunk> log, List<DataChunk> chunks, List<Exte
     /**
      * A pack or segment chunk.
      *
+     * @param isInline whether it is a pack whose extents get no rows
      * @param abandonedKeys the keys of earlier attempts, whose intents are still pending
      */
     record DataChunk(
-            ChunkKey key, int sizeBytes, long createTimeMillis, EncodedExtents extents, List<ChunkKey> abandonedKeys) {}
+            ChunkKey key,
+            int sizeBytes,
+            long createTimeMillis,
+            EncodedExtents extents,
+            boolean isInline,
+            List<ChunkKey> abandonedKeys) {}
 }

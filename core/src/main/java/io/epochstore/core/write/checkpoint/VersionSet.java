@@ -72,7 +72,7 @@ public final class VersionSet {
         return new MetadataView(context.store().containerId(), tableStore.openView(tables));
     }
 
-    PackKey allocatePackKey() {
+    public PackKey allocatePackKey() {
         return new PackKey(
                 context.store().containerId(), context.epoch(), nextPackOffset.getAndIncrement(), chooseBucket());
     }

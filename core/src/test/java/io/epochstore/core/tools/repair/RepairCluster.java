@@ -28,6 +28,7 @@ import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.witness.SimulatedWitness;
 import io.epochstore.core.witness.Witness;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.core.write.checkpoint.InlineSettings;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
@@ -74,7 +75,7 @@ final class RepairCluster {
     final Simulation simulation;
     final SimulatedObjectStore store;
     final Environment environment;
-    private final ContainerConfig config;
+    private ContainerConfig config;
     private final BiFunction<ObjectStore, Environment, BucketDirectory> openDirectory;
     private int processCount;
 
@@ -111,6 +112,11 @@ final class RepairCluster {
 
     static int getContainerOfName(String name) {
         return Math.floorMod(name.hashCode(), CLUSTER.containerCount());
+    }
+
+    /** Makes later nodes store most extents inline, and merge their packs soon. */
+    void useInlineExtents() {
+        config = config.withCheckpoint(config.checkpoint().withInline(new InlineSettings(1000, 1, 3, 4)));
     }
 
     /** Gives all later nodes a witness. Without one, a test shows what the store's own rules guarantee. */

@@ -316,6 +316,9 @@ class RepairSimulationTest {
     }
 
     private static RandomHistory runHistory(RepairCluster cluster, long seed) {
+        if (seed % 4 == 0 || seed % 4 == 3) {
+            cluster.useInlineExtents();
+        }
         var history = new RandomHistory(cluster);
         history.runSteps(cluster.simulation.newRandom().nextInt(MIN_STEPS, MAX_STEPS));
         if (seed % 2 == 0) {
