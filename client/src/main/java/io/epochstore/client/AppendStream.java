@@ -68,6 +68,12 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
     }
 
     @Override
+    public boolean isLate() {
+        long nowNanos = pipeline.getLoop().nanoTime();
+        return attachedQueues.stream().anyMatch(queue -> queue.hasLateAppend(nowNanos));
+    }
+
+    @Override
     public void onReady() {
         blocked = !call.isReady();
         scheduleSend();

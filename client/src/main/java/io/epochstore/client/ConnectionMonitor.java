@@ -23,6 +23,8 @@ final class ConnectionMonitor implements NodeCall.Observer {
     private final ProbeCall ping;
     private final Set<NodeCall<?, ?>> calls = new LinkedHashSet<>();
     private int silentTicks;
+    private int pendingPingTicks;
+    private long lateTicks;
 
     /** A response that is arriving prevents a stall, but not the pings, without which the node's keepalive would time out behind it. */
     private long ticksWithoutInput;
@@ -57,6 +59,11 @@ final class ConnectionMonitor implements NodeCall.Observer {
         return Math.min(silentTicks, ticksWithoutInput) >= stallTicks;
     }
 
+    /** Returns whether responses are late and a ping is too, so that the cause may be the path rather than the store. */
+    boolean isLagging() {
+        return pendingPingTicks > 0 && lateTicks > 0;
+    }
+
     void onTick() {
         ticksWithoutInput++;
         for (NodeCall<?, ?> call : calls) {
@@ -68,7 +75,9 @@ final class ConnectionMonitor implements NodeCall.Observer {
             stallTicks = Math.max(MIN_STALL_TICKS, stallTicks - 1);
         }
         silentTicks = isAwaitingResponse() ? silentTicks + 1 : 0;
-        if (silentTicks >= PING_TICKS && !ping.isPending()) {
+        pendingPingTicks = ping.isPending() ? pendingPingTicks + 1 : 0;
+        lateTicks = calls.stream().anyMatch(NodeCall::isLate) ? lateTicks + 1 : 0;
+        if (!ping.isPending() && (silentTicks >= PING_TICKS || lateTicks % PING_TICKS == 1)) {
             ping.sendPing(target, code -> {
                 if (ProbeCall.isAccepted(code)) {
                     raiseStallTicks(Math.min(stallTicks, silentTicks - PING_TICKS));

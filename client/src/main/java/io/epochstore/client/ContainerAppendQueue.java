@@ -32,6 +32,9 @@ final class ContainerAppendQueue {
     /** Added to the backoff after an overload. A node frees no memory sooner than the store completes an upload. */
     private static final Duration OVERLOAD_DELAY = Duration.ofMillis(100);
 
+    /** Longer than a takeover, so that only a fault of the store or of the path causes it. */
+    private static final Duration LATE_DELAY = Duration.ofSeconds(5);
+
     private final AppendPipeline pipeline;
     private final int containerId;
     private final int connectionIndex;
@@ -76,9 +79,12 @@ final class ContainerAppendQueue {
         return !inFlight.isEmpty() || !unsent.isEmpty();
     }
 
+    boolean hasLateAppend(long nowNanos) {
+        return !inFlight.isEmpty() && inFlight.element().hasTimedOut(LATE_DELAY.toNanos(), nowNanos);
+    }
+
     void addAppend(PendingAppend append) {
         append.enqueueNanos = pipeline.getLoop().nanoTime();
-        append.startTimeout(append.enqueueNanos);
         unsent.add(append);
         if (unsent.size() == 1) {
             requestSend();

@@ -358,11 +358,11 @@ public final class EpochstoreClient implements AutoCloseable {
         return startWriter(segmentId, writerId, /* idExposed= */ true, OptionalLong.of(firstSequence));
     }
 
-    /** Reads {@code maxLength} bytes from {@code offset} into memory, or fewer if the segment's length is reached. */
+    /** Reads {@code maxLength} bytes from {@code offset} into memory, or fewer if the segment's length is reached, within one request timeout. */
     public CompletableFuture<ByteString> read(long segmentId, long offset, int maxLength) {
         try {
             RangeRead read = RangeRead.open(dispatcher, routes, segmentId, offset, maxLength, requestTimeout);
-            return callbacks.toBackgroundFuture(read.readRemaining(ByteString.EMPTY));
+            return callbacks.toBackgroundFuture(read.readAll());
         } catch (RequestRefusedException refusal) {
             return CompletableFuture.failedFuture(refusal);
         }

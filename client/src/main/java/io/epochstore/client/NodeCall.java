@@ -84,6 +84,10 @@ final class NodeCall<Q, R> {
         return handler.isAwaitingResponse();
     }
 
+    boolean isLate() {
+        return handler.isLate();
+    }
+
     /** Returns whether any bytes of a response have arrived since the last call of this method. */
     boolean pollInput() {
         return inputReceived.getAndSet(false);
@@ -214,6 +218,11 @@ final class NodeCall<Q, R> {
 
         /** Returns whether the events of other calls may overtake those of this one. */
         default boolean isBackground() {
+            return false;
+        }
+
+        /** Returns whether a request on a stream has waited so long that another path should be considered. */
+        default boolean isLate() {
             return false;
         }
 

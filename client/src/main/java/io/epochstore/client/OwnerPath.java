@@ -25,13 +25,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Carries the calls to one owner, directly or through a relay: another node that forwards them. Confined to the event loop.
  *
- * <p>When a call fails or a connection stalls, a ping on a new connection decides:
+ * <p>When a call fails or a connection stalls, a padded ping on a new connection decides:
  *
  * <ul>
  *   <li>If the owner accepts it, calls go directly, and stalled connections are replaced.
  *   <li>Otherwise the owner is reported to another node, which becomes the relay once a ping through it succeeds. A dead
  *       or paused owner thus never causes forwarding. The check repeats every second while there are calls.
  * </ul>
+ *
+ * <p>A connection that only lags is left if a {@link PathComparison} finds a faster relay. That is no fault of the owner.
  */
 final class OwnerPath {
     private static final Logger LOG = LoggerFactory.getLogger(OwnerPath.class);
@@ -45,12 +47,16 @@ final class OwnerPath {
     /** Each needs a new connection, so a client of a large cluster must not probe all nodes at once. */
     private static final int UNWATCHED_PROBE_COUNT = 3;
 
+    /** A slow path answers probes once its calls have left it, so they return only after this long. */
+    private static final int FASTER_RELAY_TICKS = 60;
+
     private final CallDispatcher dispatcher;
     private final ClusterView cluster;
     private final String address;
     private final Map<Integer, ConnectionMonitor> monitors = new TreeMap<>();
     private final ProbeCall directProbe;
     private final ProbeCall report;
+    private final PathComparison comparison;
 
     /** By the relay's address. A relay that cannot reach the owner may be silent, and must not delay the others. */
     private final Map<String, ProbeCall> relayProbes = new TreeMap<>();
@@ -60,6 +66,7 @@ final class OwnerPath {
 
     private NodeTransport.@Nullable Timer tickTimer;
     private long tickCount;
+    private long fasterRelayEndTick;
     private int idleTicks;
     private int probeTimeoutCount;
     private int peerIndex;
@@ -80,6 +87,7 @@ final class OwnerPath {
         this.unwatchedPeerIndex = peerIndex;
         this.directProbe = new ProbeCall(dispatcher, PROBE_TIMEOUT);
         this.report = new ProbeCall(dispatcher, PROBE_TIMEOUT);
+        this.comparison = new PathComparison(dispatcher);
     }
 
     <Q, R> NodeCall<Q, R> startCall(int connectionIndex, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler) {
@@ -158,10 +166,36 @@ final class OwnerPath {
             if (monitors.values().stream().noneMatch(ConnectionMonitor::hasCalls)) {
                 stopMonitoring();
             }
-        } else if (++tickCount % TICKS_PER_CHECK == 0 && (relay != null || cause != null || isFailing())) {
+        } else if (++tickCount % TICKS_PER_CHECK == 0
+                && ((relay != null && tickCount >= fasterRelayEndTick) || cause != null || isFailing())) {
             probeOwner();
             reportOwner();
+        } else if (relay == null
+                && cause == null
+                && !comparison.isPending()
+                && !isFailing()
+                && monitors.values().stream().anyMatch(ConnectionMonitor::isLagging)) {
+            cluster.findNodeId(address).ifPresent(this::compareWithRelay);
         }
+    }
+
+    private void compareWithRelay(String nodeId) {
+        List<String> peers = listResponsivePeers();
+        if (peers.isEmpty()) {
+            return;
+        }
+        String peer = peers.get(Math.floorMod(peerIndex++, peers.size()));
+        var candidate = new CallTarget(new Connection(peer, Connection.SHARED_INDEX), nodeId);
+        comparison.comparePaths(CallTarget.ofNode(address, Connection.PROBE_INDEX), candidate, () -> {
+            fasterRelayEndTick = tickCount + FASTER_RELAY_TICKS;
+            usePath(candidate);
+        });
+    }
+
+    private List<String> listResponsivePeers() {
+        return cluster.getResponsiveAddresses().stream()
+                .filter(peer -> !peer.equals(address))
+                .toList();
     }
 
     /** Returns whether the current path has had a failure since the last successful probe, or has a stalled connection. */
@@ -171,7 +205,7 @@ final class OwnerPath {
 
     private void probeOwner() {
         if (!directProbe.isPending()) {
-            directProbe.sendPing(CallTarget.ofNode(address, Connection.PROBE_INDEX), this::onDirectProbeResult);
+            directProbe.sendPaddedPing(CallTarget.ofNode(address, Connection.PROBE_INDEX), this::onDirectProbeResult);
         }
     }
 
@@ -202,9 +236,7 @@ final class OwnerPath {
             return;
         }
         Optional<String> nodeId = cluster.findNodeId(address);
-        List<String> peers = cluster.getResponsiveAddresses().stream()
-                .filter(peer -> !peer.equals(address))
-                .toList();
+        List<String> peers = listResponsivePeers();
         if (nodeId.isEmpty() || peers.isEmpty()) {
             // The watches may only be reconnecting.
             resolveDenials(/* permanent= */ cluster.isDeniedByAllExcept(address));
@@ -237,9 +269,7 @@ final class OwnerPath {
         if (ProbeCall.isAccepted(code)) {
             probeRelay(peer, nodeId, () -> onRelayProbeFailure(nodeId));
             if (relay == null) {
-                cluster.getResponsiveAddresses().stream()
-                        .filter(other -> !other.equals(address))
-                        .forEach(other -> probeFurtherRelay(other, nodeId));
+                listResponsivePeers().forEach(other -> probeFurtherRelay(other, nodeId));
             }
             return;
         }
@@ -273,7 +303,7 @@ final class OwnerPath {
         var probe = new ProbeCall(dispatcher, PROBE_TIMEOUT);
         relayProbes.put(peer, probe);
         var candidate = new CallTarget(new Connection(peer, Connection.SHARED_INDEX), nodeId);
-        probe.sendPing(candidate, code -> {
+        probe.sendPaddedPing(candidate, code -> {
             relayProbes.remove(peer);
             if (code != Status.Code.OK) {
                 failureListener.run();
@@ -310,6 +340,7 @@ final class OwnerPath {
 
     private void cancelPeerCalls() {
         report.cancel();
+        comparison.cancel();
         relayProbes.values().forEach(ProbeCall::cancel);
         relayProbes.clear();
     }
@@ -334,7 +365,7 @@ final class OwnerPath {
             LOG.warn(
                     "Node {} is unusable ({}); {} forwards its calls",
                     address,
-                    cause,
+                    cause == null ? "slow path" : cause,
                     newRelay.connection().address());
         }
         relay = newRelay;

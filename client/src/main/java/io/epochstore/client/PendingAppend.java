@@ -30,8 +30,8 @@ final class PendingAppend {
     /** The number of attempts that were sent and not definitely refused. */
     int ambiguousAttemptCount;
 
-    private boolean timeoutStarted;
-    private long timeoutStartNanos;
+    /** When the event loop accepted the append. Its one timeout covers every later wait and attempt. */
+    long timeoutStartNanos;
 
     PendingAppend(
             WriterSession writer,
@@ -55,22 +55,13 @@ final class PendingAppend {
     PendingAppend withdrawFromQueue() {
         var copy = new PendingAppend(writer, sequence, expectedOffset, annotation, payload, crc32c, result);
         copy.ambiguousAttemptCount = ambiguousAttemptCount;
-        copy.timeoutStarted = timeoutStarted;
         copy.timeoutStartNanos = timeoutStartNanos;
         payload = ByteString.EMPTY;
         return copy;
     }
 
-    /** Starts the request timeout, unless it has started. */
-    void startTimeout(long nowNanos) {
-        if (!timeoutStarted) {
-            timeoutStarted = true;
-            timeoutStartNanos = nowNanos;
-        }
-    }
-
     boolean hasTimedOut(long timeoutNanos, long nowNanos) {
-        return timeoutStarted && nowNanos - timeoutStartNanos > timeoutNanos;
+        return nowNanos - timeoutStartNanos > timeoutNanos;
     }
 
     boolean isResolved() {

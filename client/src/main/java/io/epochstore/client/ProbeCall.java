@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import com.google.protobuf.ByteString;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.PingRequest;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one unary call at a time, with a timeout and no retry, and reports only its status. Confined to the event loop. */
 final class ProbeCall {
+    /** Exceeds an Ethernet packet. A larger one would time out on slow links that are usable. */
+    private static final PingRequest PADDED_PING = PingRequest.newBuilder()
+            .setPadding(ByteString.copyFrom(new byte[2 << 10]))
+            .build();
+
     private final CallDispatcher dispatcher;
     private final Duration timeout;
     private NodeTransport.Timer timer = NodeTransport.Timer.NONE;
@@ -36,6 +42,11 @@ final class ProbeCall {
 
     void sendPing(CallTarget target, Consumer<Status.Code> listener) {
         sendRequest(target, SegmentServiceGrpc.getPingMethod(), PingRequest.getDefaultInstance(), listener);
+    }
+
+    /** Sends a ping that needs large packets in both directions. */
+    void sendPaddedPing(CallTarget target, Consumer<Status.Code> listener) {
+        sendRequest(target, SegmentServiceGrpc.getPingMethod(), PADDED_PING, listener);
     }
 
     /** Replaces the pending call, if there is one. A timeout has the code {@code DEADLINE_EXCEEDED}. */

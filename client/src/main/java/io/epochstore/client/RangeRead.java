@@ -24,6 +24,9 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
     private final long segmentId;
     private final Duration timeout;
     private final Queue<ByteString> buffered = new ArrayDeque<>();
+    /** Whether one timeout covers the whole read, instead of each call of {@link #readNext}. */
+    private boolean hasDeadline;
+
     private long nextOffset;
     private long endOffset;
     private @Nullable NodeCall<ReadRequest, ReadResponse> call;
@@ -70,7 +73,7 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
         var next = new CompletableFuture<ByteString>();
         loop.executeInBackground(() -> {
             waiter = next;
-            if (buffered.isEmpty() && !isFinished()) {
+            if (buffered.isEmpty() && !isFinished() && !hasDeadline) {
                 startTimeout("read of segment %s at offset %s".formatted(segmentId, nextOffset), timeout);
             }
             serveWaiter();
@@ -78,8 +81,18 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
         return next;
     }
 
-    /** Returns {@code prefix} followed by all remaining bytes. */
-    CompletableFuture<ByteString> readRemaining(ByteString prefix) {
+    /** Returns all bytes within one timeout. Callable from any thread, instead of {@link #readNext}. */
+    CompletableFuture<ByteString> readAll() {
+        loop.executeInBackground(() -> {
+            hasDeadline = true;
+            if (!isFinished()) {
+                startTimeout("read of segment %s at offset %s".formatted(segmentId, nextOffset), timeout);
+            }
+        });
+        return readRemaining(ByteString.EMPTY);
+    }
+
+    private CompletableFuture<ByteString> readRemaining(ByteString prefix) {
         return readNext()
                 .thenCompose(data -> data.isEmpty()
                         ? CompletableFuture.completedFuture(prefix)
@@ -150,6 +163,9 @@ final class RangeRead extends RoutedOperation implements NodeCall.Handler<ReadRe
             current.requestResponses(1);
         } else {
             recordProgress();
+            if (!hasDeadline) {
+                cancelTimeout();
+            }
             buffered.add(data);
             nextOffset += data.size();
         }

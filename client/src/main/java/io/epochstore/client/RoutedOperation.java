@@ -47,15 +47,18 @@ abstract class RoutedOperation implements CallDispatcher.PendingWork {
         followDestination();
     }
 
-    /** Fails the operation unless it finishes or records progress within {@code timeout}. */
+    /** Fails the operation unless it finishes or calls {@link #cancelTimeout} within {@code timeout}. */
     final void startTimeout(String operationName, Duration timeout) {
         timeoutTimer.cancel();
         timeoutTimer =
                 loop.schedule(timeout, () -> fail(UnavailableException.forTimeout(operationName, timeout, lastError)));
     }
 
-    final void recordProgress() {
+    final void cancelTimeout() {
         timeoutTimer.cancel();
+    }
+
+    final void recordProgress() {
         backoff.recordSuccess();
         lastError = null;
     }

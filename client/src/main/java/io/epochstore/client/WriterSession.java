@@ -154,10 +154,7 @@ final class WriterSession {
             return;
         }
         backlog.add(append);
-        // A longer backlog is backpressure, which must not fail a writer whose appends are being acknowledged.
-        if (append.sequence - acknowledgedSequence <= ProtocolLimits.MAX_UNACKNOWLEDGED_APPENDS) {
-            append.startTimeout(nowNanos);
-        }
+        append.timeoutStartNanos = nowNanos;
         if (!active) {
             active = true;
             pipeline.addActiveWriter(this);

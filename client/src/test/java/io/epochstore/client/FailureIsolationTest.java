@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.client.ScriptedNode.ReceivedAppend;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
@@ -235,9 +234,7 @@ class FailureIsolationTest extends ScriptedClusterFixture {
 
         sent.forEach(append -> append.acknowledge(0));
 
-        KnownBug.expectFailure(
-                "bug-request-outlasts-timeout",
-                () -> assertThat(delayedEndedFirst.join()).isTrue());
+        assertThat(delayedEndedFirst.join()).isTrue();
     }
 
     @Test

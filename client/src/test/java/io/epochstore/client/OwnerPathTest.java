@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.ReportUnusableNodeRequest.Cause;
@@ -64,9 +63,7 @@ class OwnerPathTest extends ScriptedClusterFixture {
             assertThat(writer.append(new byte[100_000])).isNotDone();
 
             boolean forwarded = nodeA.appends.poll(10, TimeUnit.SECONDS) != null;
-            KnownBug.expectFailure(
-                    "bug-dropped-large-packets-stall-appends",
-                    () -> assertThat(forwarded).isTrue());
+            assertThat(forwarded).isTrue();
         }
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.client.frame.PayloadParts;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.v1.ErrorDetail;
@@ -156,9 +155,7 @@ class SegmentReadTest extends ScriptedClusterFixture {
 
         call.respond(createReadResponse(0, 4, "ab"));
 
-        KnownBug.expectFailure(
-                "bug-request-outlasts-timeout",
-                () -> assertThat(partialEndedFirst.join()).isTrue());
+        assertThat(partialEndedFirst.join()).isTrue();
     }
 
     @Test

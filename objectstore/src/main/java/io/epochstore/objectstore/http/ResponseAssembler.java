@@ -1,5 +1,7 @@
 package io.epochstore.objectstore.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -88,6 +90,13 @@ final class ResponseAssembler {
     /** Returns how much of the body has yet to arrive, or 0 if that is unknown. */
     int getMissingBytes() {
         return response != null && hasContentLength ? response.content().writableBytes() : 0;
+    }
+
+    /** Passes the incomplete response to the caller. No message may be added afterwards. */
+    FullHttpResponse takePartialResponse() {
+        FullHttpResponse partial = requireNonNull(response);
+        response = null;
+        return partial;
     }
 
     /** Releases an incomplete response. */

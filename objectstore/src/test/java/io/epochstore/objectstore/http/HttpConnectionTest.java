@@ -3,7 +3,6 @@ package io.epochstore.objectstore.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.runtime.SystemEnvironment;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -72,7 +71,7 @@ class HttpConnectionTest {
     /** The body has 4 MiB, which take 67 s at 500 kbit/s. */
     @ParameterizedTest
     @CsvSource({"0, 2000, true", "2000000, 2000, true", "4180000, 2000, false", "0, 62500, false"})
-    void responseFailsOnlyIfItsRestWouldTakeFarLongerThanItsStart(
+    void responseFailsOnlyIfItsRestWouldTakeMostOfARequestTimeout(
             int initialBytes, int bytesPerSecond, boolean failureExpected) {
         assertThat(isRestarted(initialBytes, bytesPerSecond)).isEqualTo(failureExpected);
     }
@@ -81,8 +80,7 @@ class HttpConnectionTest {
     @CsvSource({"3700000, 2000", "100000, 27000"})
     void responseThatWouldOutlastARequestTimeoutIsRestarted(int initialBytes, int bytesPerSecond) {
         boolean isRestarted = isRestarted(initialBytes, bytesPerSecond);
-        KnownBug.expectFailure(
-                "bug-slow-get-fails-read", () -> assertThat(isRestarted).isTrue());
+        assertThat(isRestarted).isTrue();
     }
 
     private static boolean isRestarted(int initialBytes, int bytesPerSecond) {
@@ -107,6 +105,7 @@ class HttpConnectionTest {
 
         if (result.isCompletedExceptionally()) {
             assertThat(Duration.ofNanos(nowNanos.get())).isLessThanOrEqualTo(Duration.ofSeconds(20));
+            ((SlowResponseException) result.exceptionNow()).getPartialResponse().release();
         } else {
             result.resultNow().release();
         }

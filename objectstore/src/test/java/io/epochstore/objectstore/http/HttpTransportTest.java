@@ -40,7 +40,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -195,20 +194,17 @@ class HttpTransportTest {
 
     /** The transport's clock advances by the stall timeout at each reading, so each socket read seems to take that long. */
     @Test
-    void slowResponseFailsOnceAndItsRepetitionMayTakeAnyTime() throws IOException {
+    void slowResponseFailsWithTheBytesThatHaveArrived() throws IOException {
         int length = 4 << 20;
-        var isRepetition = new AtomicBoolean();
         startEchoServer(HttpServer.create());
         server.createContext("/slow", exchange -> {
             try (exchange) {
                 exchange.sendResponseHeaders(200, length);
-                int slowBytes = isRepetition.getAndSet(true) ? 20 : length;
-                for (int index = 0; index < slowBytes; index++) {
+                for (int index = 0; index < length; index++) {
                     exchange.getResponseBody().write(0);
                     exchange.getResponseBody().flush();
                     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
                 }
-                exchange.getResponseBody().write(new byte[length - slowBytes]);
             }
         });
         var nowNanos = new AtomicLong();
@@ -222,14 +218,17 @@ class HttpTransportTest {
                 allocator);
         var head = new RequestHead(HttpMethod.GET, "/slow", "");
 
-        assertThat(transport.send(head, Unpooled.EMPTY_BUFFER))
+        var result = transport.send(head, Unpooled.EMPTY_BUFFER);
+
+        assertThat(result)
                 .failsWithin(Duration.ofSeconds(30))
                 .withThrowableThat()
                 .withMessageContaining("bytes of the response arrived");
-
-        FullHttpResponse response = HttpTransport.awaitResponse(transport.send(head, Unpooled.EMPTY_BUFFER));
-        assertThat(response.content().readableBytes()).isEqualTo(length);
-        response.release();
+        FullHttpResponse partial = ((SlowResponseException) result.exceptionNow()).getPartialResponse();
+        assertThat(partial.content().readableBytes())
+                .isPositive()
+                .isEqualTo(length - partial.content().writableBytes());
+        partial.release();
     }
 
     @Test

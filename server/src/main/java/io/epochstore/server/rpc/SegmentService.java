@@ -275,7 +275,9 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void ping(PingRequest request, StreamObserver<PingResponse> responses) {
-        completeCall(responses, PingResponse.getDefaultInstance());
+        completeCall(
+                responses,
+                PingResponse.newBuilder().setPadding(request.getPadding()).build());
     }
 
     @Override

@@ -298,7 +298,7 @@ class FailoverScenarioTest {
     void slowPathOfOneClientDelaysNoAppendBeyondTheBound() {
         Duration latency = measureLatencyOnSlowLink(0, /* slowsPeers= */ false);
 
-        KnownBug.expectFailure("bug-slow-client-path", () -> assertThat(latency).isLessThan(MAX_CALL_LATENCY));
+        assertThat(latency).isLessThan(MAX_CALL_LATENCY);
     }
 
     @ParameterizedTest

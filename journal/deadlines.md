@@ -1,0 +1,34 @@
+# One deadline, and attempts that resume
+
+## Problem
+
+Each layer had its own notion of progress. A request could therefore outlast its timeout while it progressed, or reach it on a path that
+was never replaced because it still delivered something.
+
+## Changes
+
+| Request | Before | Now |
+|---|---|---|
+| Append | The timeout began below 4,096 predecessors | It begins at the submission |
+| `read` | Each response restarted the timeout | One timeout. A stream of unknown length keeps one for each step |
+| Queued gRPC call | Started even if its deadline had passed | Never started |
+| Slow GET | Restarted once from its first byte, if that wasted at most 1/16; a table of targets exempted the repetition | Continues at its offset whenever its rest would take over 80 s |
+| Path that drops large packets | Replaced forever | Padded probes fail, and a relay forwards |
+| Slow path | Kept | Left for 30 s if its probe takes over 1 s and that through a relay under 250 ms |
+
+## What failed
+
+- A late ping as the sign of a slow path: in `slowPathOfOneClientDelaysNoAppendBeyondTheBound`, pings take only 1 s, within the timeout of a probe, while appends queue for 56 s.
+  Only the comparison with a relay tells that from a slow node.
+- 60 s for the rest of a GET restarted a 4 MiB download at 500 kbit/s, which `HttpConnectionTest` forbids.
+
+## Not built
+
+- The deadline does not reach the store scheduler as a value. A client's timeout cancels its call, and that cancels the reads. The 80 s assume the default timeout.
+- The retries of `Rereader` and `OwnerObjectStore` stay. They decide whether an object is damaged, which must not depend on one caller's deadline.
+- A path that limits the rate without delaying a probe by 1 s is kept.
+- A forwarded read on a slow link from the owner to the relay still stalls, since the relay passes on only whole messages.
+
+## Cost
+
+A writer whose backlog takes longer than the timeout now fails although it progresses, as it always did below 4,096 appends. So does a `read` that is too large for its link.
