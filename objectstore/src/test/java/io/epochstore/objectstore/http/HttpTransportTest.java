@@ -92,6 +92,17 @@ class HttpTransportTest {
     void transfersCompositeBodiesOfMoreComponentsThanOneWriteTakes(int heapPercent) throws IOException {
         startEchoServer(HttpServer.create());
         connect("http://127.0.0.1:" + server.getAddress().getPort(), LONG_TIMEOUT);
+        assertEcho("/fixed", createCompositeBody(heapPercent));
+    }
+
+    @Test
+    void transfersSmallComponentsOverTls() throws Exception {
+        trustCertificate(startTlsServer());
+        connect("https://localhost:" + server.getAddress().getPort(), LONG_TIMEOUT);
+        assertEcho("/fixed", createCompositeBody(/* heapPercent= */ 10));
+    }
+
+    private ByteBuf createCompositeBody(int heapPercent) {
         var random = new Random(heapPercent);
         CompositeByteBuf body = allocator.compositeBuffer(Integer.MAX_VALUE);
         for (int index = 0; index < 10_000; index++) {
@@ -102,7 +113,7 @@ class HttpTransportTest {
                     : allocator.directBuffer(bytes.length).writeBytes(bytes);
             body.addComponent(/* increaseWriterIndex= */ true, component);
         }
-        assertEcho("/fixed", body);
+        return body;
     }
 
     @Test
