@@ -5,6 +5,8 @@ import io.epochstore.protocol.frame.FrameType;
 import io.epochstore.server.memory.EvictingBudget.Account;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,6 +24,9 @@ public final class FrameCall {
     /** Below this, frames await the socket's executor without a charge, which takes a node-wide lock. */
     private static final int MAX_UNCHARGED_BYTES = 16 << 10;
 
+    /** Bounds how many frames wait for later ones, with which they share a system call. */
+    private static final int MAX_GATHERED_FRAMES = 32;
+
     private final FrameSocket socket;
     private final CallControl control;
     private final CallAccess access;
@@ -33,7 +38,10 @@ public final class FrameCall {
     /** Includes the frames that have yet to reach the socket's executor. */
     private final AtomicInteger unsentCount = new AtomicInteger();
 
-    /** The charge that the frames which have yet to reach the socket's executor would have. */
+    /** The frames that are certain to reach the socket's executor, and have yet to. */
+    private final AtomicInteger submittedCount = new AtomicInteger();
+
+    /** The charge that the frames would have which have yet to be offered to the socket. */
     private final AtomicLong submittedBytes = new AtomicLong();
 
     private final AtomicReference<@Nullable Runnable> drainAction = new AtomicReference<>();
@@ -42,6 +50,7 @@ public final class FrameCall {
     private final Queue<ByteBuf> queuedFrames = new ArrayDeque<>(1);
     private final Runnable writeListener = this::onWritten;
     private int pendingWriteBytes;
+    private long gatheredChargeBytes;
     private boolean blocked;
     private boolean closed;
 
@@ -89,8 +98,10 @@ public final class FrameCall {
         unsentCount.incrementAndGet();
         int chargeBytes = RESPONSE_OVERHEAD_BYTES + frame.readableBytes() - prechargedBytes;
         if (submittedBytes.addAndGet(chargeBytes) <= MAX_UNCHARGED_BYTES) {
+            submittedCount.incrementAndGet();
             socket.execute(() -> queueFrame(frame, chargeBytes));
         } else if (control.chargeOrAbort(submissionAccount, chargeBytes)) {
+            submittedCount.incrementAndGet();
             socket.execute(() -> {
                 submissionAccount.release(chargeBytes);
                 queueFrame(frame, chargeBytes);
@@ -129,32 +140,63 @@ public final class FrameCall {
 
     void close() {
         closed = true;
+        var _ = takeGatheredCharge();
         queuedFrames.forEach(ByteBuf::release);
         queuedFrames.clear();
         responseAccount.close();
         submissionAccount.close();
     }
 
-    /** A frame that the socket accepts at once is never charged. */
+    /** Frames that were submitted together are written together. Those that the socket accepts at once are never charged. */
     private void queueFrame(ByteBuf frame, int chargeBytes) {
-        submittedBytes.addAndGet(-chargeBytes);
+        boolean hasSuccessor = submittedCount.decrementAndGet() > 0;
         if (closed) {
+            submittedBytes.addAndGet(-chargeBytes);
             frame.release();
             return;
         }
         queuedFrames.add(frame);
+        gatheredChargeBytes += chargeBytes;
+        if (hasSuccessor && queuedFrames.size() < MAX_GATHERED_FRAMES && gatheredChargeBytes < MAX_UNCHARGED_BYTES) {
+            return;
+        }
+        long unchargedBytes = takeGatheredCharge();
         writeFrames();
         if (blocked && !closed) {
-            var _ = control.chargeOrAbort(responseAccount, chargeBytes);
+            var _ = control.chargeOrAbort(responseAccount, unchargedBytes);
         }
+    }
+
+    private long takeGatheredCharge() {
+        long chargeBytes = gatheredChargeBytes;
+        gatheredChargeBytes = 0;
+        submittedBytes.addAndGet(-chargeBytes);
+        return chargeBytes;
+    }
+
+    /** Consumes the first bytes of the queued frames, at least one. */
+    private ByteBuf takeNextWrite() {
+        List<ByteBuf> slices = new ArrayList<>(Math.min(queuedFrames.size(), MAX_GATHERED_FRAMES));
+        int freeBytes = MAX_WRITE_BYTES;
+        for (ByteBuf frame : queuedFrames) {
+            if (freeBytes == 0 || slices.size() == MAX_GATHERED_FRAMES) {
+                break;
+            }
+            int length = Math.min(freeBytes, frame.readableBytes());
+            slices.add(frame.readRetainedSlice(length));
+            freeBytes -= length;
+        }
+        return slices.size() == 1
+                ? slices.getFirst()
+                : socket.getAllocator().compositeBuffer(slices.size()).addComponents(true, slices);
     }
 
     private void writeFrames() {
         while (pendingWriteBytes == 0 && !queuedFrames.isEmpty()) {
-            ByteBuf frame = queuedFrames.element();
-            if (frame.isReadable()) {
-                pendingWriteBytes = Math.min(MAX_WRITE_BYTES, frame.readableBytes());
-                socket.write(frame.readRetainedSlice(pendingWriteBytes), writeListener);
+            if (queuedFrames.element().isReadable()) {
+                ByteBuf bytes = takeNextWrite();
+                pendingWriteBytes = bytes.readableBytes();
+                socket.write(bytes, writeListener);
             } else {
                 queuedFrames.remove().release();
                 unsentCount.decrementAndGet();

@@ -44,6 +44,7 @@ public final class FakeFrameSocket implements FrameSocket {
     private final FrameConnection connection;
     private Status.@Nullable Code closeCode;
     private long nowNanos;
+    private int writeCount;
     private boolean full;
     private boolean reading = true;
     private boolean closed;
@@ -126,6 +127,10 @@ public final class FakeFrameSocket implements FrameSocket {
         return sentTypes;
     }
 
+    int getWriteCount() {
+        return writeCount;
+    }
+
     long getAllocatedBytes() {
         return allocator.metric().usedHeapMemory();
     }
@@ -179,6 +184,7 @@ public final class FakeFrameSocket implements FrameSocket {
 
     @Override
     public void write(ByteBuf bytes, Runnable onWritten) {
+        writeCount++;
         while (bytes.isReadable()) {
             outputDecoder.decodeFrame(bytes);
         }

@@ -86,6 +86,22 @@ final class FrameConnectionTest {
     }
 
     @Test
+    void responsesOfOneTaskShareWrites() {
+        responseBytes = 10;
+        FakeFrameSocket socket = openCall();
+        int initialWriteCount = socket.getWriteCount();
+        ByteBuf requests = Unpooled.buffer();
+        for (int index = 0; index < 40; index++) {
+            requests.writeBytes(encodeRequest(1));
+        }
+        socket.receive(requests);
+
+        assertThat(socket.getSentTypes()).filteredOn(FrameType.MESSAGE::equals).hasSize(40);
+        assertThat(socket.getWriteCount() - initialWriteCount).isEqualTo(2);
+        assertThat(socket.getAllocatedBytes()).isZero();
+    }
+
+    @Test
     void declaredLengthReservesNoMemory() {
         FakeFrameSocket socket = openCall();
         socket.receive(encodeHeader(MESSAGE, 16 << 20).writeZero(100));
