@@ -253,6 +253,11 @@ public final class MonitoredBuckets implements BucketDirectory {
         return status.isReachable() && !status.slow() && getEntry(bucket).isVerified() && !record.isRetired(bucket);
     }
 
+    @Override
+    public Optional<Duration> findMedianReadLatency(int bucket) {
+        return getEntry(bucket).monitor().findMedianReadLatency();
+    }
+
     /** All buckets may be down, so an alternative to an unreachable one must have answered during its stall. */
     @Override
     public boolean hasBetterAlternative(int bucket) {

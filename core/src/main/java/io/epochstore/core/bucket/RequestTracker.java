@@ -2,7 +2,9 @@ package io.epochstore.core.bucket;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.objectstore.ObjectStoreException;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Optional;
 
 /** The responses of one bucket to one kind of request. Durations are in ticks, which a paused process does not count. Thread-safe. */
 final class RequestTracker {
@@ -19,6 +21,9 @@ final class RequestTracker {
 
     @GuardedBy("this")
     private int latestIndex;
+
+    @GuardedBy("this")
+    private long recordedCount;
 
     @GuardedBy("this")
     private int inFlightCount;
@@ -74,15 +79,26 @@ final class RequestTracker {
     synchronized Summary onTick() {
         ticksSinceResponse++;
         stalledTicks = inFlightCount > 0 || failing ? stalledTicks + 1 : 0;
+        return new Summary(
+                stalledTicks, ticksSinceResponse, failing, computeMedianMillis(), samplesMillis[latestIndex]);
+    }
+
+    /** Returns empty before enough requests have ended. */
+    synchronized Optional<Duration> findMedianLatency() {
+        return recordedCount < SAMPLE_COUNT ? Optional.empty() : Optional.of(Duration.ofMillis(computeMedianMillis()));
+    }
+
+    @GuardedBy("this")
+    private int computeMedianMillis() {
         int[] sorted = samplesMillis.clone();
         Arrays.sort(sorted);
-        return new Summary(
-                stalledTicks, ticksSinceResponse, failing, sorted[SAMPLE_COUNT / 2], samplesMillis[latestIndex]);
+        return sorted[SAMPLE_COUNT / 2];
     }
 
     @GuardedBy("this")
     private void addSample(int millis) {
         latestIndex = (latestIndex + 1) % SAMPLE_COUNT;
         samplesMillis[latestIndex] = millis;
+        recordedCount++;
     }
 }

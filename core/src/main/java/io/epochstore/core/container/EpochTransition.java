@@ -129,6 +129,7 @@ final class EpochTransition {
                         scope.getStore(),
                         environment.clock(),
                         offer,
+                        takeover.chooseLeaseDuration(),
                         stopped.state(),
                         stopped.log(),
                         stopped.minimumNameVersions()));

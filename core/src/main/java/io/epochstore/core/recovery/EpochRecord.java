@@ -17,9 +17,11 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.layout.TaggedFields;
+import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.scheduler.RequestClass;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -39,6 +41,7 @@ import java.util.stream.Stream;
  * @param repairedLogEnd in the record that commits a repair, the slot of the previous log below which the repair has replayed
  *     or reported every operation; {@link #ALL_SLOTS} if it has sealed the segments for a loss of the last slots
  * @param lastSkippedEpoch 0 unless this epoch is {@linkplain #isSkipped skipped}; then so are all up to that one
+ * @param leaseDuration that of the owner's {@linkplain FenceLease fence leases}, which a contender must outwait; 0 before format 7
  */
 public record EpochRecord(
         String ownerId,
@@ -50,7 +53,8 @@ public record EpochRecord(
         long reservedUntilMillis,
         OptionalLong repairedLogEnd,
         long lastSkippedEpoch,
-        HistoryLink historyLink) {
+        HistoryLink historyLink,
+        Duration leaseDuration) {
     public static final long ALL_SLOTS = Long.MAX_VALUE;
 
     private static final int JOURNAL_SEAL_COUNT_TAG = 1;
@@ -59,6 +63,7 @@ public record EpochRecord(
     private static final int REPAIRED_LOG_END_TAG = 5;
     private static final int LAST_SKIPPED_EPOCH_TAG = 6;
     private static final int HISTORY_LINK_TAG = 7;
+    private static final int LEASE_MILLIS_TAG = 16;
     private static final int FORMAT_1_JOURNAL_SEAL_COUNT = 1;
 
     /**
@@ -86,7 +91,8 @@ public record EpochRecord(
                 /* reservedUntilMillis= */ 0,
                 /* repairedLogEnd= */ OptionalLong.empty(),
                 /* lastSkippedEpoch= */ 0,
-                HistoryLink.NONE);
+                HistoryLink.NONE,
+                /* leaseDuration= */ Duration.ZERO);
     }
 
     /** Returns the record that follows {@code lastVersion}, with newly chosen buckets. Blocks. */
@@ -118,7 +124,8 @@ public record EpochRecord(
                 reservedUntilMillis,
                 OptionalLong.of(offset),
                 lastSkippedEpoch,
-                historyLink);
+                historyLink,
+                leaseDuration);
     }
 
     EpochRecord withHistoryLink(HistoryLink link) {
@@ -132,7 +139,23 @@ public record EpochRecord(
                 reservedUntilMillis,
                 repairedLogEnd,
                 lastSkippedEpoch,
-                link);
+                link,
+                leaseDuration);
+    }
+
+    EpochRecord withLeaseDuration(Duration duration) {
+        return new EpochRecord(
+                ownerId,
+                attemptId,
+                previousJournalEnd,
+                previousLogEnd,
+                snapshot,
+                permanentSlots,
+                reservedUntilMillis,
+                repairedLogEnd,
+                lastSkippedEpoch,
+                historyLink,
+                duration);
     }
 
     /** Returns whether this record ends a history. It has no state, and no takeover follows it. */
@@ -268,6 +291,9 @@ public record EpochRecord(
         if (!historyLink.equals(HistoryLink.NONE)) {
             TaggedFields.writeField(body, HISTORY_LINK_TAG, historyLink::writeTo);
         }
+        if (leaseDuration.isPositive()) {
+            TaggedFields.writeField(body, LEASE_MILLIS_TAG, field -> field.writeVarLong(leaseDuration.toMillis()));
+        }
         return Envelope.encode(clusterId, getKey(), body.toByteArray());
     }
 
@@ -286,7 +312,8 @@ public record EpochRecord(
                 SEALS_TAG,
                 REPAIRED_LOG_END_TAG,
                 LAST_SKIPPED_EPOCH_TAG,
-                HISTORY_LINK_TAG);
+                HISTORY_LINK_TAG,
+                LEASE_MILLIS_TAG);
         int sealCount = fields.readField(JOURNAL_SEAL_COUNT_TAG, BinaryReader::readVarInt)
                 .orElse(FORMAT_1_JOURNAL_SEAL_COUNT);
         body.check(
@@ -294,6 +321,9 @@ public record EpochRecord(
                 "invalid count %s of journal seals from slot %s",
                 sealCount,
                 journalEnd);
+        long leaseMillis =
+                fields.readField(LEASE_MILLIS_TAG, BinaryReader::readVarLong).orElse(0L);
+        body.check(leaseMillis <= FenceLease.MAX_DURATION.toMillis(), "invalid lease of %s ms", leaseMillis);
         Optional<List<SystemChunkKey>> seals = fields.readField(
                 SEALS_TAG,
                 field -> field.readList(reader -> ChunkKey.readFrom(reader, key.containerId(), SystemChunkKey.class)));
@@ -310,7 +340,8 @@ public record EpochRecord(
                         .orElseGet(OptionalLong::empty),
                 fields.readField(LAST_SKIPPED_EPOCH_TAG, BinaryReader::readVarLong)
                         .orElse(0L),
-                fields.readField(HISTORY_LINK_TAG, HistoryLink::readFrom).orElse(HistoryLink.NONE));
+                fields.readField(HISTORY_LINK_TAG, HistoryLink::readFrom).orElse(HistoryLink.NONE),
+                Duration.ofMillis(leaseMillis));
     }
 
     /** Formats 1 and 2 always seal, and name the seals only by their offsets. */

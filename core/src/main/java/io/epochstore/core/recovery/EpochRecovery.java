@@ -18,6 +18,8 @@ import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.recovery.SlotSealer.SealedEnd;
+import io.epochstore.core.witness.Revocation;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.util.HashMap;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -47,15 +50,16 @@ final class EpochRecovery {
     private final Map<LogKey, SlotRead<StoredLogHeader>> inheritedSlots = new HashMap<>();
     private boolean sealsObserved;
 
-    EpochRecovery(ContainerStore store, Scheduler scheduler, TakeoverBudget.Account account, EpochRecord epochRecord) {
+    EpochRecovery(
+            ContainerStore store, Environment environment, TakeoverBudget.Account account, EpochRecord epochRecord) {
         this.store = store;
-        this.scheduler = scheduler;
+        this.scheduler = environment.scheduler();
         this.epochRecord = epochRecord;
 
         journal = new SlotScanner<>(
                 new SlotSequence.Journal(store, scheduler, epochRecord.snapshot()), JournalState.FIRST_SLOT);
         headerLoader = new LogHeaderLoader(store, scheduler, account);
-        logSequence = new LogSequence(headerLoader, epochRecord.snapshot());
+        logSequence = new LogSequence(headerLoader, epochRecord, environment.clock());
         log = new SlotScanner<>(logSequence, 0);
     }
 
@@ -125,15 +129,15 @@ final class EpochRecovery {
     }
 
     /** Fences the owner, runs {@code revokeEpoch}, and seals the journal and the log, in that order. */
-    SealedEpoch seal(TakeoverHint hint, Runnable revokeEpoch) {
+    SealedEpoch seal(TakeoverHint hint, Supplier<Revocation> revokeEpoch) {
         verifyLogNotRetired(hint);
         CompletableFuture<?> logScan = CompletableFuture.allOf();
         if (sealsObserved) {
-            revokeEpoch.run();
+            var _ = revokeEpoch.get();
         } else {
             scanJournalAndReportedLogEnd(hint);
             createFences();
-            revokeEpoch.run();
+            var _ = revokeEpoch.get();
             JournalState unsealedState = replayJournal();
             // The log scan overlaps the journal seal. It only caches content, so its log start may be stale.
             logScan = scheduler.forkAction("log-scan", () -> scanLog(unsealedState, hint));
@@ -154,6 +158,10 @@ final class EpochRecovery {
         if (log.advanceStart(state.logStart()) || log.advanceProvenOffset(state.committedLogOffset())) {
             scanLog(state, hint);
         }
+        // A log seal comes from an owner that has stopped, or from a contender that has waited for its leases.
+        if (!log.isEndSealed() && logSequence.stopCommits(state, () -> hasLogEnd(revokeEpoch.get(), state))) {
+            log.scanTail(log.getTailOffset());
+        }
         SealedEnd logSeal = sealer.seal(log);
         RecoveredState recovered = buildState(state, logSeal.offset());
         List<LogHeader> minoritySlots = logSequence.selectMinoritySlots(
@@ -171,6 +179,19 @@ final class EpochRecovery {
         return new SealedEpoch(
                 recovered,
                 new EpochEnd(logSeal.offset(), journalSeal.limitOffset(), logSeal.limitOffset(), seals, extraCopies));
+    }
+
+    /**
+     * Returns whether {@code revocation} bounds the slots that a write set of two has committed. It must follow the
+     * journal's seal, so that no later session of the witness permits that set again. A witness that lacks more than the
+     * last journal record has lost data.
+     */
+    private boolean hasLogEnd(Revocation revocation, JournalState sealedVersion) {
+        TakeoverHint position = revocation.position();
+        return revocation.isRecorded()
+                && position.epoch() == getEpoch()
+                && epochRecord.attemptId().equals(position.attemptId())
+                && position.journalOffset() >= sealedVersion.offset();
     }
 
     /** Returns the first slot of this epoch's log whose header has not been read. */

@@ -19,6 +19,7 @@ import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -44,16 +45,18 @@ public final class Handoff {
             ContainerStore store,
             Clock clock,
             HandoffOffer offer,
+            Duration leaseDuration,
             RecoveredState last,
             EpochLog log,
             List<Long> minimumNameVersions) {
         EpochRecord next = EpochRecord.buildSuccessor(
-                store,
-                offer.ownerId(),
-                offer.attemptId(),
-                last.journal(),
-                EpochEnd.ofStoppedOwner(last.journal(), log.getCommittedOffset()),
-                store.getTimeMillis(clock));
+                        store,
+                        offer.ownerId(),
+                        offer.attemptId(),
+                        last.journal(),
+                        EpochEnd.ofStoppedOwner(last.journal(), log.getCommittedOffset()),
+                        store.getTimeMillis(clock))
+                .withLeaseDuration(leaseDuration);
         next.create(store);
         BinaryWriter content = new BinaryWriter().writeBytes(next.encode(store.clusterId()));
         for (StoredLogHeader stored : last.liveLog().reversed()) {

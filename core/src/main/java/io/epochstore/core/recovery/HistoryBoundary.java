@@ -17,6 +17,7 @@ import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.HistoryRecords;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.core.format.log.LogQuorum;
 import io.epochstore.runtime.Environment;
 import java.time.Duration;
@@ -229,7 +230,7 @@ public final class HistoryBoundary {
                 .filter(found -> !found.isTerminal())
                 .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "its epoch has left other objects")));
         TakeoverBudget.Account account = new TakeoverBudget(Long.MAX_VALUE).openAccount(0);
-        var recovery = new EpochRecovery(store, environment.scheduler(), account, ended);
+        var recovery = new EpochRecovery(store, environment, account, ended);
         return account.runAdmitted(environment.scheduler(), () -> {
             // Without seals, only 404s show the ends, and a single one may be wrong.
             Optional<RecoveredState> state = Optional.empty();
@@ -255,16 +256,21 @@ public final class HistoryBoundary {
                 .create(store);
     }
 
+    /** Returns once the owner of {@code epoch} can commit nothing more. */
     private void fenceEpoch(long epoch) {
         if (epoch < Format.FIRST_EPOCH) {
             return;
         }
+        Optional<EpochRecord> claim = EpochRecord.readIfIntact(store, epoch).filter(found -> !found.isTerminal());
+        createFences(epoch, claim.map(found -> found.snapshot().placement()));
+        Duration leaseDuration = claim.map(EpochRecord::leaseDuration).orElse(FenceLease.MAX_DURATION);
+        environment.scheduler().sleep(Fences.computeLeaseWait(leaseDuration));
+    }
+
+    private void createFences(long epoch, Optional<EpochPlacement> placement) {
         var fences = new Fences();
         BucketRecord buckets = store.buckets().getRecord();
         var firstSlot = new LogKey(store.containerId(), epoch, 0);
-        Optional<EpochPlacement> placement = EpochRecord.readIfIntact(store, epoch)
-                .filter(found -> !found.isTerminal())
-                .map(found -> found.snapshot().placement());
         if (placement.isPresent()) {
             if (!placement.get().isJournalRetired(store.buckets())) {
                 fences.ensureCreated(
@@ -274,7 +280,8 @@ public final class HistoryBoundary {
             }
             if (!EpochPlacement.isLogRetired(placement.get().logBuckets(), store.buckets())) {
                 new LogQuorum(store, environment.scheduler())
-                        .createFence(firstSlot.listCopies(placement.get().logBuckets()), fences);
+                        .createFenceInAllBuckets(
+                                firstSlot.listCopies(placement.get().logBuckets()), fences);
                 return;
             }
         }

@@ -3,9 +3,12 @@ package io.epochstore.core.recovery;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.BucketDirectory;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.Fences;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
@@ -13,29 +16,39 @@ import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogQuorum;
 import io.epochstore.core.format.log.StoredLogHeader;
+import io.epochstore.runtime.Clock;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /** A log: pipelined, replayed from the log start that the journal gives, and stored in one or three buckets. Thread-safe. */
 final class LogSequence implements SlotSequence<StoredLogHeader> {
     private final LogHeaderLoader loader;
     private final ContainerStore store;
     private final JournalState firstVersion;
-    private final Fences fences = new Fences();
+    private final boolean hasLeases;
+    private final Fences fences;
 
     /** The copies in which each slot's content or seal was seen. */
     private final Map<Long, List<LogKey>> observedCopies = new ConcurrentHashMap<>();
 
     private final Set<Long> offsetsReadAsCommitted = ConcurrentHashMap.newKeySet();
 
-    LogSequence(LogHeaderLoader loader, JournalState firstVersion) {
+    /** The buckets in which seals end the log: all, or the two of the sealed journal's write set. */
+    private volatile List<Integer> sealBuckets;
+
+    LogSequence(LogHeaderLoader loader, EpochRecord epochRecord, Clock clock) {
         this.loader = loader;
         this.store = loader.store();
-        this.firstVersion = firstVersion;
+        firstVersion = epochRecord.snapshot();
+        hasLeases = epochRecord.leaseDuration().isPositive();
+        fences = new Fences(epochRecord.leaseDuration(), clock);
+        sealBuckets = firstVersion.placement().logBuckets();
     }
 
     @Override
@@ -63,8 +76,14 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
         byte[] seal = followsContent && copies.size() == 1
                 ? Envelope.encodeEndSeal(store.clusterId(), copies.getFirst())
                 : Envelope.encodeSeal(store.clusterId(), copies.getFirst());
+        List<LogKey> members = copies.getFirst().listCopies(sealBuckets);
         return SlotRead.readFrom(
-                store, () -> recordCopies(offset, loader.getQuorum().sealSlot(copies, seal, fences)));
+                store,
+                () -> recordCopies(
+                        offset,
+                        members.size() < copies.size()
+                                ? loader.getQuorum().sealSlotInMembers(members, seal, fences)
+                                : loader.getQuorum().sealSlot(copies, seal, fences)));
     }
 
     @Override
@@ -75,6 +94,54 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
     /** Blocks until a majority of the log's buckets have its fence. */
     void createFence() {
         loader.getQuorum().createFence(firstVersion.listLogCopies(0), fences);
+    }
+
+    /**
+     * Blocks until the owner can commit no further slot. Must follow the journal's seal, and precede the log's.
+     *
+     * @param isEndWitnessed whether the witness has the last slot that a write set of two has committed
+     * @return whether it may have committed one since {@link #createFence}, so that the caller must read the end again
+     */
+    boolean stopCommits(JournalState sealedVersion, BooleanSupplier isEndWitnessed) {
+        sealBuckets = selectSealBuckets(sealedVersion, isEndWitnessed);
+        boolean isReduced =
+                sealBuckets.size() < firstVersion.placement().logBuckets().size();
+        if (!hasLeases && !isReduced) {
+            return false;
+        }
+        List<LogKey> members = firstVersion.listLogCopies(0).getFirst().listCopies(sealBuckets);
+        int majority = LogQuorum.computeMajority(members.size());
+        if (isReduced) {
+            loader.getQuorum().createFenceInMembers(members, fences);
+        } else if (listRemainingLeases(members).size() < majority) {
+            createFence();
+        }
+        Duration remainingLease = listRemainingLeases(members).get(majority - 1);
+        if (remainingLease.isPositive()) {
+            loader.account().sleepWithoutAdmission(loader.scheduler(), remainingLease);
+        }
+        return true;
+    }
+
+    /**
+     * Either member of a write set of two may have lost the last slots, so a contender needs both. Any majority suffices if one is
+     * down and the witness would expose that loss, or if an operator is replacing it.
+     */
+    private List<Integer> selectSealBuckets(JournalState version, BooleanSupplier isEndWitnessed) {
+        BucketDirectory buckets = store.buckets();
+        List<Integer> members = version.reducedWriteSet();
+        boolean needsMembers = !members.isEmpty()
+                && members.stream()
+                        .allMatch(bucket -> buckets.getRecord().getState(bucket) == BucketRecord.State.ACTIVE)
+                && (members.stream().allMatch(buckets::isReachable) || !isEndWitnessed.getAsBoolean());
+        return needsMembers ? members : version.placement().logBuckets();
+    }
+
+    private List<Duration> listRemainingLeases(List<LogKey> copies) {
+        return copies.stream()
+                .flatMap(copy -> fences.findRemainingLease(FenceKey.ofLog(copy)).stream())
+                .sorted()
+                .toList();
     }
 
     /** Returns those of {@code headers} that were seen in a minority of the buckets, and are not known to be committed. */

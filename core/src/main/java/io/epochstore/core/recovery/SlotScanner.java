@@ -264,6 +264,13 @@ final class SlotScanner<T> {
         return LongStream.range(offset, offset + sequence.getSealCount()).allMatch(this::isSealed);
     }
 
+    /** Returns whether seals follow the content that has been read or skipped. */
+    boolean isEndSealed() {
+        List<Long> skippedOffsets = listSkippedOffsets();
+        return hasEndSealsAt(
+                skippedOffsets.isEmpty() ? findFirstUnwritten() : findFirstUnwrittenFrom(skippedOffsets.getLast() + 1));
+    }
+
     boolean isOccupied(long offset) {
         return contents.containsKey(offset) || seals.contains(offset) || corruptions.containsKey(offset);
     }

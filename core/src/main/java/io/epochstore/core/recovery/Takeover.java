@@ -21,11 +21,13 @@ import io.epochstore.core.format.layout.IncompatibleStoreException;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.core.format.log.LogQuorum;
 import io.epochstore.core.format.log.LogReader;
 import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.recovery.EpochRecovery.SealedEpoch;
 import io.epochstore.core.witness.ContainerWitness;
+import io.epochstore.core.witness.Revocation;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
@@ -69,6 +71,7 @@ public final class Takeover {
     private @Nullable EpochRecovery prefetched;
     private @Nullable UUID offeredAttemptId;
     private @Nullable UUID confirmedAttemptId;
+    private Duration leaseDuration = Duration.ZERO;
     private volatile boolean waitsForWitness;
     private Consumer<JournalState> checkState = _ -> {};
     private Optional<CommitReceipt> predecessorEnd = Optional.empty();
@@ -138,11 +141,11 @@ public final class Takeover {
             List<StoredLogHeader> readHeaders = prefetched == null ? List.of() : prefetched.listReadHeaders();
             recordPredecessorEnd(Optional.ofNullable(prefetched), content.epochRecord());
             prefetched = null;
-            var recovery = new EpochRecovery(store, scheduler, account, content.epochRecord());
+            var recovery = new EpochRecovery(store, environment, account, content.epochRecord());
             RecoveredState state = runUnlessSuperseded(
                     recovery, () -> recovery.loadFirstState(Iterables.concat(content.headers(), readHeaders)));
             account.releaseHeadersExcept(state.journal()::isLiveLog);
-            confirmedAttemptId = content.epochRecord().attemptId();
+            recordClaim(content.epochRecord());
             return state;
         });
     }
@@ -159,7 +162,7 @@ public final class Takeover {
         TakeoverHint position = hint.merge(callWitness(() -> witness.readPosition(scheduler)));
         PreparedClaim claim = account.runAdmitted(scheduler, () -> prepareClaim(ownerId, position));
         // This holds no more memory than the new owner will, so the next takeover may start.
-        createRecord(claim.epochRecord());
+        createRecord(claim.epochRecord().withLeaseDuration(chooseLeaseDuration()));
         return claim.state();
     }
 
@@ -197,7 +200,7 @@ public final class Takeover {
     private boolean tryPrefetchBelow(TakeoverHint position, Consumer<JournalState> onJournal) {
         if (prefetched == null || prefetched.getEpoch() != position.epoch()) {
             prefetched = store.rereadOnFailure(() -> epochs.readHinted(position))
-                    .map(epochRecord -> new EpochRecovery(store, scheduler, account, epochRecord))
+                    .map(epochRecord -> new EpochRecovery(store, environment, account, epochRecord))
                     .orElse(null);
         }
         if (prefetched != null) {
@@ -365,9 +368,19 @@ public final class Takeover {
         return requireNonNull(confirmedAttemptId, "no epoch has been claimed");
     }
 
+    /** Returns the duration of the fence leases in the claimed epoch. */
+    public Duration getLeaseDuration() {
+        return leaseDuration;
+    }
+
+    /** Returns that duration for a new epoch. It is 0 without a witness, since a takeover would wait for leases that nobody uses. */
+    public Duration chooseLeaseDuration() {
+        return witness.equals(ContainerWitness.NONE) ? Duration.ZERO : FenceLease.chooseDuration(store.buckets());
+    }
+
     private Optional<EpochRecovery> openLatestEpoch(TakeoverHint hint) {
         Optional<EpochRecovery> latest = store.rereadOnFailure(() -> epochs.findLatest(hint))
-                .map(epochRecord -> new EpochRecovery(store, scheduler, account, epochRecord));
+                .map(epochRecord -> new EpochRecovery(store, environment, account, epochRecord));
         if (latest.isPresent() && !latest.get().tryRequirePosition(hint)) {
             verifySupersededPosition(latest.get(), hint);
         }
@@ -415,12 +428,13 @@ public final class Takeover {
     }
 
     /** The owner may have acknowledged slots since the takeover first read the witness. */
-    private void revokeEpoch(EpochRecovery recovery) {
-        TakeoverHint lastPosition = callWitness(() -> witness.revokeEpoch(recovery.getEpoch(), scheduler));
-        verifyPosition(recovery, lastPosition);
+    private Revocation revokeEpoch(EpochRecovery recovery) {
+        Revocation revocation = callWitness(() -> witness.revokeEpoch(recovery.getEpoch(), scheduler));
+        verifyPosition(recovery, revocation.position());
+        return revocation;
     }
 
-    private TakeoverHint callWitness(Supplier<TakeoverHint> request) {
+    private <T> T callWitness(Supplier<T> request) {
         waitsForWitness = true;
         try {
             return request.get();
@@ -505,8 +519,13 @@ public final class Takeover {
     private void createRecord(EpochRecord epochRecord) {
         long startNanos = environment.clock().nanoTime();
         epochRecord.create(store);
-        confirmedAttemptId = epochRecord.attemptId();
+        recordClaim(epochRecord);
         claimDuration = Duration.ofNanos(environment.clock().nanoTime() - startNanos);
+    }
+
+    private void recordClaim(EpochRecord claim) {
+        confirmedAttemptId = claim.attemptId();
+        leaseDuration = claim.leaseDuration();
     }
 
     private UUID generateAttemptId() {

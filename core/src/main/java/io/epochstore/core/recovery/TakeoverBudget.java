@@ -6,6 +6,7 @@ import io.epochstore.core.api.TakeoverUsage;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -152,11 +153,23 @@ public final class TakeoverBudget {
             try {
                 return step.get();
             } finally {
-                update(() -> {
-                    running.remove(this);
-                    addCharge(-ADMISSION_BYTES);
-                });
+                endAdmission();
             }
+        }
+
+        /** Within a step that has no subtask, lets other takeovers run for {@code delay}, and is then admitted before new ones. */
+        void sleepWithoutAdmission(Scheduler scheduler, Duration delay) {
+            endAdmission();
+            scheduler.sleep(delay);
+            awaitGrant(ADMISSION_BYTES, scheduler);
+        }
+
+        private void endAdmission() {
+            update(() -> {
+                if (running.remove(this)) {
+                    addCharge(-ADMISSION_BYTES);
+                }
+            });
         }
 
         /** Blocks until {@code bytes} are charged. The first charge of a step admits the takeover. */

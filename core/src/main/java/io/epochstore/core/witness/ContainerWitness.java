@@ -2,6 +2,7 @@ package io.epochstore.core.witness;
 
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.runtime.Scheduler;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,13 +15,18 @@ public interface ContainerWitness {
         }
 
         @Override
-        public TakeoverHint revokeEpoch(long epoch, Scheduler tasks) {
-            return TakeoverHint.NONE;
+        public Revocation revokeEpoch(long epoch, Scheduler tasks) {
+            return new Revocation(TakeoverHint.NONE, /* isRecorded= */ false);
         }
 
         @Override
         public CompletableFuture<Void> recordPosition(TakeoverHint position) {
             return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public long getSession() {
+            return FenceLease.NO_SESSION;
         }
     };
 
@@ -34,7 +40,7 @@ public interface ContainerWitness {
      * Rejects all further positions of {@code epoch} and earlier epochs, and returns the last accepted position. Blocks on
      * {@code tasks} while the witness cannot be read, unless this node has owned {@code epoch} and so knows its position.
      */
-    TakeoverHint revokeEpoch(long epoch, Scheduler tasks);
+    Revocation revokeEpoch(long epoch, Scheduler tasks);
 
     /**
      * Records a lower bound of the committed position. The object store must already have confirmed the claim and all slots
@@ -44,4 +50,10 @@ public interface ContainerWitness {
      *     witness has failed. Fails with {@link FencedException} if the epoch is revoked or has another claimant
      */
     CompletableFuture<Void> recordPosition(TakeoverHint position);
+
+    /**
+     * Returns the number of the current period in which the witness has answered every request and kept its connection, or {@link
+     * FenceLease#NO_SESSION} during an outage. Each period has a higher number than the last. Makes no request.
+     */
+    long getSession();
 }

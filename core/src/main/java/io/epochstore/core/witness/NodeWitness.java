@@ -6,6 +6,7 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -63,17 +64,26 @@ public final class NodeWitness implements Witness, AutoCloseable {
 
         @Override
         public TakeoverHint readPosition(Scheduler tasks) {
-            return retryRequest(this::readAndRestorePosition, TakeoverHint::isCommitted, tasks);
+            return mergeOwnPosition(retryRequest(this::readAndRestorePosition, TakeoverHint::isCommitted, tasks));
         }
 
         @Override
-        public TakeoverHint revokeEpoch(long epoch, Scheduler tasks) {
-            return retryRequest(() -> writeRevocation(epoch), own -> own.epoch() == epoch, tasks);
+        public Revocation revokeEpoch(long epoch, Scheduler tasks) {
+            Optional<Revocation> revocation =
+                    retryRequest(() -> writeRevocation(epoch), own -> own.epoch() == epoch, tasks);
+            return new Revocation(
+                    mergeOwnPosition(revocation.map(Revocation::position)),
+                    revocation.filter(Revocation::isRecorded).isPresent());
         }
 
         @Override
         public CompletableFuture<Void> recordPosition(TakeoverHint position) {
             return writer.recordPosition(containerId, restoreCount, position);
+        }
+
+        @Override
+        public long getSession() {
+            return writer.getSession();
         }
 
         private TakeoverHint readAndRestorePosition() {
@@ -86,29 +96,24 @@ public final class NodeWitness implements Witness, AutoCloseable {
             return known.position();
         }
 
-        /** The owner is already fenced in the object store, so its writes cannot keep changing the version. */
-        private TakeoverHint writeRevocation(long epoch) {
+        /** The owner is already fenced in the object store, so its writes change the version only until its lease expires. */
+        private Revocation writeRevocation(long epoch) {
             while (true) {
                 Register register = store.readRegister(containerId);
                 WitnessRecord revoked = mergeReadRecords(register).withRevokedEpoch(epoch);
-                if (revoked.equals(register.content()) || tryWriteRevocation(register.withContent(revoked))) {
-                    return revoked.position();
+                try {
+                    if (revoked.equals(register.content())
+                            || store.compareAndSet(List.of(register.withContent(revoked)), List.of())) {
+                        return new Revocation(revoked.position(), /* isRecorded= */ true);
+                    }
+                } catch (WitnessUnavailableException failure) {
+                    if (writer.hasPausedRecently()) {
+                        throw failure;
+                    }
+                    // An unstable ensemble fails writes before reads, and must not stop a failover. The record of the
+                    // contender's claim revokes the epoch later.
+                    return new Revocation(revoked.position(), /* isRecorded= */ false);
                 }
-            }
-        }
-
-        /**
-         * Returns false after a conflict. An unstable ensemble fails writes before reads, and must not stop a failover. The
-         * contender then has the position that it has read, and the record of its claim revokes the epoch later.
-         */
-        private boolean tryWriteRevocation(Register revoked) {
-            try {
-                return store.compareAndSet(List.of(revoked), List.of());
-            } catch (WitnessUnavailableException failure) {
-                if (writer.hasPausedRecently()) {
-                    throw failure;
-                }
-                return true;
             }
         }
 
@@ -125,19 +130,18 @@ public final class NodeWitness implements Witness, AutoCloseable {
         }
 
         /**
-         * Returns the later of the result of {@code request} and this node's own position, which the witness may still lack.
+         * Returns the result of {@code request}, or empty if the witness is unavailable and this node's own position suffices.
          *
-         * @param replacesWitness whether that own position suffices while the witness is unavailable
+         * @param replacesWitness whether that own position suffices
          */
-        private TakeoverHint retryRequest(
-                Supplier<TakeoverHint> request, Predicate<TakeoverHint> replacesWitness, Scheduler tasks) {
+        private <T> Optional<T> retryRequest(
+                Supplier<T> request, Predicate<TakeoverHint> replacesWitness, Scheduler tasks) {
             for (int attempt = 1; ; attempt++) {
                 try {
-                    TakeoverHint recorded = request.get();
-                    return getOwnPosition().merge(recorded);
+                    return Optional.of(request.get());
                 } catch (WitnessUnavailableException failure) {
                     if (replacesWitness.test(getOwnPosition()) && !writer.hasPausedRecently()) {
-                        return getOwnPosition();
+                        return Optional.empty();
                     }
                     if (attempt == LOGGED_ATTEMPT) {
                         LOG.warn(
@@ -148,6 +152,11 @@ public final class NodeWitness implements Witness, AutoCloseable {
                     tasks.sleep(PositionWriter.RETRY_DELAY);
                 }
             }
+        }
+
+        /** The witness may still lack this node's own position. */
+        private TakeoverHint mergeOwnPosition(Optional<TakeoverHint> recorded) {
+            return recorded.map(getOwnPosition()::merge).orElseGet(this::getOwnPosition);
         }
 
         private TakeoverHint getOwnPosition() {

@@ -3,6 +3,7 @@ package io.epochstore.core.witness;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.core.witness.WitnessStore.Register;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
@@ -54,6 +55,9 @@ final class PositionWriter {
     private final Scheduler scheduler;
     private final SerialExecutor tickExecutor;
 
+    /** See {@link ContainerWitness#getSession}. Written with the lock. */
+    private volatile long session;
+
     // Guarded by this.
     private final OutageDetector outage;
     private final Map<Integer, OwnedPosition> positions = new LinkedHashMap<>();
@@ -62,6 +66,7 @@ final class PositionWriter {
     private boolean closed;
     private boolean resetPending;
     private boolean fallbackLogged;
+    private long sessionCount;
     private long batchCount;
     private long fallbackCount;
     private long commitCount;
@@ -104,6 +109,14 @@ final class PositionWriter {
         return getOwnedPosition(containerId).getAcknowledged(restoreCount);
     }
 
+    long getSession() {
+        return session;
+    }
+
+    private void startSession() {
+        session = outage.hasFailed() ? FenceLease.NO_SESSION : ++sessionCount;
+    }
+
     synchronized boolean hasPausedRecently() {
         return outage.hasPausedRecently();
     }
@@ -124,6 +137,7 @@ final class PositionWriter {
     /** Registers that have returned to an earlier state repeat their versions, and lack the positions of idle containers too. */
     private synchronized void rewritePositions() {
         resetPending = true;
+        startSession();
         positions.values().forEach(this::scheduleWrite);
     }
 
@@ -148,6 +162,7 @@ final class PositionWriter {
         if (closed || !outage.permitsFallback()) {
             return;
         }
+        session = FenceLease.NO_SESSION;
         if (!fallbackLogged) {
             fallbackLogged = true;
             LOG.warn("The witness in ZooKeeper does not answer. Commits are acknowledged now, and recorded later");
@@ -255,6 +270,10 @@ final class PositionWriter {
     private void onResponse(List<Update> updates, boolean written) {
         runLocked(completions -> {
             batchCount++;
+            if (!written) {
+                // The version may differ because the witness has lost its data, before the reset is reported.
+                startSession();
+            }
             for (Update update : updates) {
                 OwnedPosition owned = update.write().owned();
                 if (written) {
@@ -271,6 +290,9 @@ final class PositionWriter {
     private void endBatch(List<Write> batch, boolean answered) {
         runLocked(completions -> {
             outage.endBatch(answered);
+            if (outage.hasFailed() || session == FenceLease.NO_SESSION) {
+                startSession();
+            }
             if (outage.hasFailed()) {
                 batch.forEach(write -> scheduleWrite(write.owned()));
                 releaseDuringOutage(positions.values(), completions);

@@ -44,6 +44,7 @@ public final class SkippedEpochs {
                 original.reservedUntilMillis(),
                 original.repairedLogEnd(),
                 lastSkippedEpoch,
-                original.historyLink());
+                original.historyLink(),
+                original.leaseDuration());
     }
 }

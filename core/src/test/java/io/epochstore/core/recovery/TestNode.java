@@ -11,6 +11,7 @@ import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
@@ -227,12 +228,17 @@ final class TestNode {
             recoveredCount = countOperations(state);
             journal = new JournalWriter(store, environment, state.journal());
 
-            log = new EpochLog(store, state.journal(), scheduler, executor, this);
+            log = new EpochLog(store, state.journal(), environment, executor, this);
         }
 
-        /** Confirms at once, so that the log seals alone must stop this owner. */
+        /** Reads no fence, so that the log seals alone must stop this owner. */
         @Override
-        public CompletableFuture<Void> confirmSlots(long endOffset) {
+        public List<FenceKey> listFences(int bucket) {
+            return List.of();
+        }
+
+        @Override
+        public CompletableFuture<Void> commitInJournal(List<JournalEdit> edits) {
             return CompletableFuture.completedFuture(null);
         }
 

@@ -90,7 +90,7 @@ final class ContainerSimulation {
                 buckets,
                 RandomConfig.drawConfig(choices, buckets.getMaxBucketCount()),
                 history);
-        monitor = new StoreMonitor(store.getBackingStore(), cluster.getLostObjects(), history, scheduler);
+        monitor = new StoreMonitor(store.getBackingStore(), cluster.getLostObjects(), history, environment);
         run = new RunContext(simulation, scheduler, store, cluster, history, choices);
         router = new RequestRouter(run);
     }

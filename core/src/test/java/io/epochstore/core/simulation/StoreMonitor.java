@@ -1,10 +1,14 @@
 package io.epochstore.core.simulation;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.epochstore.core.format.chunk.ChunkReader;
 import io.epochstore.core.format.chunk.ZstdEncoding;
 import io.epochstore.core.format.journal.GarbageRange;
+import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.LogRange;
@@ -25,8 +29,11 @@ import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.simulation.History.ClaimedWithoutFence;
 import io.epochstore.core.simulation.History.PermanentObjectDeleted;
 import io.epochstore.objectstore.InMemoryObjectStore;
+import io.epochstore.runtime.Clock;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.StoreRequest;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +50,7 @@ final class StoreMonitor {
     private final LostObjects lostObjects;
     private final History history;
     private final Scheduler scheduler;
+    private final Clock clock;
     private final Map<Integer, EpochRecord> latestRecords = new HashMap<>();
     private final Set<ChunkKey> permanentKeys = new HashSet<>();
     private final Set<ChunkKey> grantedEnds = new HashSet<>();
@@ -55,8 +63,12 @@ final class StoreMonitor {
     /** The log copies that were stored with content and not deleted, including those that the store has lost. */
     private final Set<String> writtenLogKeys = new HashSet<>();
 
-    StoreMonitor(InMemoryObjectStore objects, LostObjects lostObjects, History history, Scheduler scheduler) {
-        this.scheduler = scheduler;
+    private final Map<FenceKey, Long> fenceCreationNanos = new HashMap<>();
+    private final Map<EpochKey, Duration> leaseDurations = new HashMap<>();
+
+    StoreMonitor(InMemoryObjectStore objects, LostObjects lostObjects, History history, Environment environment) {
+        this.scheduler = environment.scheduler();
+        this.clock = environment.clock();
         this.lostObjects = lostObjects;
         this.objects = objects;
         this.history = history;
@@ -119,7 +131,9 @@ final class StoreMonitor {
                         && !encoding.seekPoints().isEmpty(),
                 RarePath.COMPRESSED_CHUNK_WITH_SEEK_POINTS);
         boolean seal = isSeal(key);
-        if (key instanceof FenceKey) {
+        history.countIf(!seal && key instanceof JournalKey slot && reducesWriteSet(slot), RarePath.WRITE_SET_REDUCED);
+        if (key instanceof FenceKey fence) {
+            fenceCreationNanos.putIfAbsent(fence, clock.nanoTime());
             permanentKeys.add(key);
         } else if (seal) {
             checkFenced(key, clientName);
@@ -139,10 +153,10 @@ final class StoreMonitor {
                 RarePath.CHUNK_CREATED_BY_FENCED_EPOCH);
     }
 
-    /** Only the owner, which has stopped, may create a seal before its fence. Journal slot 1 may be in another bucket than that. */
+    /** Only the owner, which has stopped, may create a seal before its fence and lease. Journal slot 1 may be in another bucket than that. */
     private void checkFenced(ChunkKey seal, String clientName) {
         boolean fenced = switch (seal) {
-            case LogKey copy -> permanentKeys.contains(FenceKey.ofLog(copy));
+            case LogKey copy -> permanentKeys.contains(FenceKey.ofLog(copy)) && hasLeaseExpired(copy);
             case JournalKey slot when slot.offset() == JournalState.FIRST_SLOT -> true;
             default -> permanentKeys.contains(FenceKey.ofJournal(seal.containerId(), seal.epoch(), seal.bucket()));
         };
@@ -152,6 +166,20 @@ final class StoreMonitor {
                         ChunkKey.formatEpochPrefix(seal.containerId(), seal.epoch()), clientName)) {
             history.addEvent(new ClaimedWithoutFence(seal.format()));
         }
+    }
+
+    private boolean hasLeaseExpired(LogKey seal) {
+        Duration lease = leaseDurations.getOrDefault(new EpochKey(seal.containerId(), seal.epoch()), Duration.ZERO);
+        history.countIf(lease.isPositive(), RarePath.LOG_SEALED_AFTER_LEASE);
+        return clock.nanoTime() - requireNonNull(fenceCreationNanos.get(FenceKey.ofLog(seal))) >= lease.toNanos();
+    }
+
+    private boolean reducesWriteSet(JournalKey slot) {
+        return JournalRecord.readSlot(openStore(slot), slot) instanceof Slot.Written<JournalRecord> written
+                && written.content() instanceof JournalRecord.Delta delta
+                && delta.edits().stream()
+                        .anyMatch(edit ->
+                                edit instanceof JournalEdit.SetWriteSet(List<Integer> buckets) && buckets.size() == 2);
     }
 
     private void observeDeletion(StoreRequest request) {
@@ -171,6 +199,8 @@ final class StoreMonitor {
     private void observeClaim(EpochRecord claim, String clientName) {
         JournalState snapshot = claim.snapshot();
         latestRecords.put(snapshot.containerId(), claim);
+        // A second claimant of the epoch may choose another lease.
+        leaseDurations.merge(claim.getKey(), claim.leaseDuration(), Comparators::min);
         if (snapshot.epoch() == Format.FIRST_EPOCH) {
             return;
         }

@@ -74,7 +74,8 @@ class NodeWitnessTest {
         runScenario(fixture -> {
             fixture.recordPosition(fixture.owner, createPosition(1, 5));
 
-            assertThat(fixture.contender.revokeEpoch(1, fixture.scheduler)).isEqualTo(createPosition(1, 5));
+            assertThat(fixture.contender.revokeEpoch(1, fixture.scheduler).position())
+                    .isEqualTo(createPosition(1, 5));
 
             fixture.assertRejected(fixture.owner, createPosition(1, 6));
             assertThat(fixture.getStoredPosition()).isEqualTo(createPosition(1, 5));
@@ -86,7 +87,8 @@ class NodeWitnessTest {
     @Test
     void claimThatRegistersAfterItsRevocationIsRejected() {
         runScenario(fixture -> {
-            assertThat(fixture.contender.revokeEpoch(1, fixture.scheduler)).isEqualTo(TakeoverHint.NONE);
+            assertThat(fixture.contender.revokeEpoch(1, fixture.scheduler).position())
+                    .isEqualTo(TakeoverHint.NONE);
 
             fixture.assertRejected(fixture.owner, createPosition(1, 0));
         });
@@ -267,10 +269,10 @@ class NodeWitnessTest {
 
             CompletableFuture<TakeoverHint> read =
                     fixture.scheduler.fork("read", () -> fixture.contender.readPosition(fixture.scheduler));
-            CompletableFuture<TakeoverHint> laterRevocation =
-                    fixture.scheduler.fork("revoke", () -> owner.revokeEpoch(2, fixture.scheduler));
+            CompletableFuture<TakeoverHint> laterRevocation = fixture.scheduler.fork(
+                    "revoke", () -> owner.revokeEpoch(2, fixture.scheduler).position());
             assertThat(owner.readPosition(fixture.scheduler)).isEqualTo(createPosition(1, 4));
-            assertThat(owner.revokeEpoch(1, fixture.scheduler)).isEqualTo(createPosition(1, 4));
+            assertThat(owner.revokeEpoch(1, fixture.scheduler).position()).isEqualTo(createPosition(1, 4));
             fixture.sleepMillis(60_000);
 
             assertThat(List.of(read, laterRevocation)).noneMatch(CompletableFuture::isDone);
@@ -289,7 +291,7 @@ class NodeWitnessTest {
                     fixture.registers.startNode(fixture.environment).openContainer(CONTAINER_ID);
 
             assertThat(restored.readPosition(fixture.scheduler)).isEqualTo(TakeoverHint.NONE);
-            assertThat(restored.revokeEpoch(1, fixture.scheduler)).isEqualTo(TakeoverHint.NONE);
+            assertThat(restored.revokeEpoch(1, fixture.scheduler).position()).isEqualTo(TakeoverHint.NONE);
             fixture.recordPosition(restored, createPosition(2, 0));
 
             fixture.assertRejected(fixture.owner, createPosition(8, 5));

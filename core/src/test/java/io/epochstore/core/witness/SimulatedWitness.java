@@ -64,6 +64,12 @@ public final class SimulatedWitness {
         resetListeners.forEach(Runnable::run);
     }
 
+    /** Like {@link #restoreSnapshot}, if all other nodes have stopped and so restore nothing. */
+    public void restoreSnapshotForFirstNode(Map<Integer, Register> snapshot) {
+        resetListeners.subList(1, resetListeners.size()).clear();
+        restoreSnapshot(snapshot);
+    }
+
     private Register getRegister(int containerId) {
         return registers.getOrDefault(containerId, new Register(containerId, WitnessRecord.EMPTY, 0));
     }

@@ -36,6 +36,16 @@ public final class InheritedChunks {
                         ? log.ranges()
                         : List.of();
         return Optional.of(new JournalState(
-                containerId, epoch, 0, tables.added(), inheritedLog, 0, List.of(), List.of(), claim.placement(), 0));
+                containerId,
+                epoch,
+                0,
+                tables.added(),
+                inheritedLog,
+                0,
+                List.of(),
+                List.of(),
+                claim.placement(),
+                0,
+                /* reducedWriteSet= */ List.of()));
     }
 }

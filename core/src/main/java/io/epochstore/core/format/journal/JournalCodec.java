@@ -34,9 +34,13 @@ final class JournalCodec {
     private static final int COMMIT_LOG = 8;
     private static final int REPEAT_PREVIOUS_RECORD = 12;
     private static final int REPEAT_INHERITED_LOG = 13;
+    private static final int SET_WRITE_SET = 17;
 
     /** The tag of a snapshot's field with {@link JournalState#committedLogOffset}. */
     private static final int COMMITTED_LOG_OFFSET_TAG = 5;
+
+    /** The tag of a snapshot's field with {@link JournalState#reducedWriteSet}. */
+    private static final int WRITE_SET_TAG = 17;
 
     private JournalCodec() {}
 
@@ -49,6 +53,12 @@ final class JournalCodec {
             if (state.committedLogOffset() > 0) {
                 TaggedFields.writeField(
                         body, COMMITTED_LOG_OFFSET_TAG, field -> field.writeVarLong(state.committedLogOffset()));
+            }
+            if (!state.reducedWriteSet().isEmpty()) {
+                TaggedFields.writeField(
+                        body,
+                        WRITE_SET_TAG,
+                        field -> field.writeList(state.reducedWriteSet(), EpochPlacement::writeBucket));
             }
         } else {
             body.writeLong(delta.timeMillis()).writeList(delta.edits(), JournalCodec::writeEdit);
@@ -69,10 +79,18 @@ final class JournalCodec {
 
     private static Snapshot readSnapshotRecord(BinaryReader body, JournalKey key) {
         JournalState state = readSnapshot(body, key);
-        TaggedFields fields = TaggedFields.readFrom(body, JournalState.PLACEMENT_TAG, COMMITTED_LOG_OFFSET_TAG);
-        return new Snapshot(state.applyPlacementField(fields)
-                .withCommittedLogOffset(fields.readField(COMMITTED_LOG_OFFSET_TAG, BinaryReader::readVarLong)
-                        .orElse(0L)));
+        TaggedFields fields =
+                TaggedFields.readFrom(body, JournalState.PLACEMENT_TAG, COMMITTED_LOG_OFFSET_TAG, WRITE_SET_TAG);
+        JournalState placed = state.applyPlacementField(fields);
+        try {
+            return new Snapshot(placed.withLogCommit(
+                    fields.readField(COMMITTED_LOG_OFFSET_TAG, BinaryReader::readVarLong)
+                            .orElse(0L),
+                    fields.readField(WRITE_SET_TAG, field -> field.readList(EpochPlacement::readBucket))
+                            .orElseGet(placed::listWriteSet)));
+        } catch (IllegalArgumentException exception) {
+            throw body.newCorruption("invalid snapshot: " + exception.getMessage());
+        }
     }
 
     static void writeSnapshot(JournalState state, BinaryWriter body) {
@@ -137,7 +155,8 @@ final class JournalCodec {
                     state.intents(),
                     state.garbage(),
                     placement,
-                    state.committedLogOffset());
+                    state.committedLogOffset(),
+                    state.reducedWriteSet());
         } catch (IllegalArgumentException exception) {
             throw field.newCorruption("invalid placement: " + exception.getMessage());
         }
@@ -181,6 +200,8 @@ final class JournalCodec {
                         .writeVarLong(advance.sizeBytes());
             case JournalEdit.CommitLog(long offset) ->
                 writer.writeByte(COMMIT_LOG).writeVarLong(offset);
+            case JournalEdit.SetWriteSet(List<Integer> buckets) ->
+                writer.writeByte(SET_WRITE_SET).writeList(buckets, EpochPlacement::writeBucket);
             case RemoveGarbage(ChunkKey firstKey, long count) -> {
                 firstKey.writeTo(writer.writeByte(REMOVE_GARBAGE));
                 writer.writeVarLong(count);
@@ -211,6 +232,7 @@ final class JournalCodec {
             case REMOVE_GARBAGE -> new RemoveGarbage(ChunkKey.readFrom(body, containerId), body.readVarLong());
             case CONFIRM_CLAIM -> new JournalEdit.ConfirmClaim(body.readUuid(), EpochPlacement.readFrom(body));
             case COMMIT_LOG -> new JournalEdit.CommitLog(body.readVarLong());
+            case SET_WRITE_SET -> new JournalEdit.SetWriteSet(body.readList(EpochPlacement::readBucket));
             case REPEAT_PREVIOUS_RECORD -> {
                 body.check(!nested, "edit %s contains another", tag);
                 yield new JournalEdit.RepeatPreviousRecord(

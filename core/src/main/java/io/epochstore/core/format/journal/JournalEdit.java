@@ -55,6 +55,13 @@ public sealed interface JournalEdit {
     /** States that a majority of the log buckets have stored each slot of this epoch below {@code offset}. */
     record CommitLog(long offset) implements JournalEdit {}
 
+    /** Sets {@link JournalState#listWriteSet}. The same record has a {@link CommitLog} for all acknowledged slots. */
+    record SetWriteSet(List<Integer> buckets) implements JournalEdit {
+        public SetWriteSet {
+            buckets = List.copyOf(buckets);
+        }
+    }
+
     /** Drops the marks of {@code count} consecutive keys whose deletion the store confirmed, or that an earlier edit of the same record marked although a damaged extent keeps them. Ignores unmarked keys. */
     record RemoveGarbage(ChunkKey firstKey, long count) implements JournalEdit {
         public RemoveGarbage {

@@ -24,6 +24,7 @@ import java.util.List;
  * @param intents chunks whose PUT may have started and that are neither published nor marked
  * @param garbage marked chunks that await deletion, oldest first; the tables mark published pack and segment chunks
  * @param committedLogOffset the highest offset of a {@link JournalEdit.CommitLog} in {@code epoch}, or 0
+ * @param reducedWriteSet two of the three log buckets, or empty if the {@linkplain #listWriteSet write set} has all
  */
 public record JournalState(
         int containerId,
@@ -35,7 +36,8 @@ public record JournalState(
         List<ChunkKey> intents,
         List<GarbageRange> garbage,
         EpochPlacement placement,
-        long committedLogOffset) {
+        long committedLogOffset,
+        List<Integer> reducedWriteSet) {
     /** The tag of a snapshot's field with the buckets. An epoch record has it among its own fields. */
     public static final int PLACEMENT_TAG = 3;
 
@@ -53,6 +55,7 @@ public record JournalState(
         inheritedLog = List.copyOf(inheritedLog);
         intents = List.copyOf(intents);
         garbage = List.copyOf(garbage);
+        reducedWriteSet = List.copyOf(reducedWriteSet);
     }
 
     /** Creates a version with {@link EpochPlacement#HASHED}. */
@@ -65,7 +68,18 @@ public record JournalState(
             long logStart,
             List<ChunkKey> intents,
             List<GarbageRange> garbage) {
-        this(containerId, epoch, offset, tables, inheritedLog, logStart, intents, garbage, EpochPlacement.HASHED, 0);
+        this(
+                containerId,
+                epoch,
+                offset,
+                tables,
+                inheritedLog,
+                logStart,
+                intents,
+                garbage,
+                EpochPlacement.HASHED,
+                0,
+                List.of());
     }
 
     /** Returns the first version of a container's first epoch. */
@@ -84,12 +98,44 @@ public record JournalState(
                 intents,
                 garbage,
                 newPlacement,
-                committedLogOffset);
+                committedLogOffset,
+                reducedWriteSet);
     }
 
-    JournalState withCommittedLogOffset(long newOffset) {
+    /** Returns this version with the result of {@link JournalEdit.CommitLog} and {@link JournalEdit.SetWriteSet}. */
+    JournalState withLogCommit(long newOffset, List<Integer> writeSet) {
         return new JournalState(
-                containerId, epoch, offset, tables, inheritedLog, logStart, intents, garbage, placement, newOffset);
+                containerId,
+                epoch,
+                offset,
+                tables,
+                inheritedLog,
+                logStart,
+                intents,
+                garbage,
+                placement,
+                newOffset,
+                reduceWriteSet(writeSet));
+    }
+
+    /** Returns the value of {@link #reducedWriteSet} for {@code writeSet}, or throws {@link IllegalArgumentException}. */
+    List<Integer> reduceWriteSet(List<Integer> writeSet) {
+        List<Integer> logBuckets = placement.logBuckets();
+        checkArgument(
+                writeSet.size() > logBuckets.size() / 2
+                        && logBuckets.stream()
+                                .filter(writeSet::contains)
+                                .toList()
+                                .equals(writeSet),
+                "write set %s is not a majority of log buckets %s",
+                writeSet,
+                logBuckets);
+        return writeSet.equals(logBuckets) ? List.of() : writeSet;
+    }
+
+    /** Returns the buckets that have each committed log slot from {@link #committedLogOffset} on. */
+    public List<Integer> listWriteSet() {
+        return reducedWriteSet.isEmpty() ? placement.logBuckets() : reducedWriteSet;
     }
 
     /** Returns the key of this epoch's journal slot {@code slotOffset}. */

@@ -37,6 +37,7 @@ final class JournalStateBuilder {
     private List<GarbageRange> garbage;
     private long logStart;
     private long committedLogOffset;
+    private List<Integer> reducedWriteSet;
 
     JournalStateBuilder(JournalState base, long timeMillis) {
         this.base = base;
@@ -47,6 +48,7 @@ final class JournalStateBuilder {
         garbage = new ArrayList<>(base.garbage());
         logStart = base.logStart();
         committedLogOffset = base.committedLogOffset();
+        reducedWriteSet = base.reducedWriteSet();
     }
 
     void applyEdit(JournalEdit edit) {
@@ -64,6 +66,7 @@ final class JournalStateBuilder {
             case ReplaceTables replacement -> replaceTables(replacement);
             case AdvanceLog advance -> advanceLog(advance);
             case JournalEdit.CommitLog(long offset) -> committedLogOffset = Math.max(committedLogOffset, offset);
+            case JournalEdit.SetWriteSet(List<Integer> buckets) -> reducedWriteSet = base.reduceWriteSet(buckets);
             case RemoveGarbage(ChunkKey firstKey, long count) ->
                 garbage = garbage.stream()
                         .flatMap(range -> range.subtract(firstKey, count).stream())
@@ -82,7 +85,8 @@ final class JournalStateBuilder {
                 List.copyOf(intents),
                 garbage,
                 base.placement(),
-                committedLogOffset);
+                committedLogOffset,
+                reducedWriteSet);
     }
 
     JournalState buildNextEpoch(EpochEnd end, EpochPlacement nextPlacement) {
@@ -105,7 +109,8 @@ final class JournalStateBuilder {
                 List.of(),
                 garbage,
                 nextPlacement,
-                /* committedLogOffset= */ 0);
+                /* committedLogOffset= */ 0,
+                /* reducedWriteSet= */ List.of());
     }
 
     /** Adds one range for each run of slots that have the same buckets. */

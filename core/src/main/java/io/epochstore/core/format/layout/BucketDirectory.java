@@ -2,6 +2,7 @@ package io.epochstore.core.format.layout;
 
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.ObjectStore;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
@@ -54,6 +55,11 @@ public interface BucketDirectory extends BucketLayout {
 
     /** Returns whether {@code bucket} is reachable, and not much slower than the other buckets of its role. */
     boolean isHealthy(int bucket);
+
+    /** Returns the median latency of the recent reads of {@code bucket}, if it is measured. */
+    default Optional<Duration> findMedianReadLatency(int bucket) {
+        return Optional.empty();
+    }
 
     /** Returns whether the chunk bucket {@code bucket} is unhealthy while {@link #chooseChunkBucket} has a healthy one. */
     default boolean hasBetterAlternative(int bucket) {

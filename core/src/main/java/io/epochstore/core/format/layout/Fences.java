@@ -1,20 +1,51 @@
 package io.epochstore.core.format.layout;
 
 import io.epochstore.objectstore.scheduler.RequestClass;
-import java.util.Set;
+import io.epochstore.runtime.Clock;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 
 /** Creates the {@linkplain FenceKey fences} of one contender, and reads them for an owner. Thread-safe; all methods block. */
 public final class Fences {
-    private final Set<FenceKey> createdKeys = ConcurrentHashMap.newKeySet();
+    /** By fence, the time from which the owner has no lease in its bucket. */
+    private final Map<FenceKey, Long> leaseExpiryNanos = new ConcurrentHashMap<>();
 
-    /** Returns once {@code fence} exists. The owner then commits no slot that it stores later in that bucket. */
+    private final Duration leaseWait;
+    private final LongSupplier nanoTime;
+
+    /** Creates the fences of a journal, or of a log whose leases have expired. */
+    public Fences() {
+        leaseWait = Duration.ZERO;
+        nanoTime = () -> 0;
+    }
+
+    /** Creates the fences of a log whose owner has leases of {@code leaseDuration}. */
+    public Fences(Duration leaseDuration, Clock clock) {
+        leaseWait = computeLeaseWait(leaseDuration);
+        nanoTime = clock::nanoTime;
+    }
+
+    /** Returns how long a lease may outlast the creation of its fence, with a tenth for the drift of clocks. */
+    public static Duration computeLeaseWait(Duration leaseDuration) {
+        return leaseDuration.plus(leaseDuration.dividedBy(10));
+    }
+
+    /** Returns once {@code fence} exists. After its lease, the owner commits no slot that it stores later in that bucket. */
     public void ensureCreated(ContainerStore store, FenceKey fence) {
-        if (!createdKeys.contains(fence)) {
+        if (!leaseExpiryNanos.containsKey(fence)) {
             var _ = RequestClass.APPEND.call(
                     () -> store.createObject(fence, Envelope.encode(store.clusterId(), fence, new byte[0])));
-            createdKeys.add(fence);
+            leaseExpiryNanos.putIfAbsent(fence, nanoTime.getAsLong() + leaseWait.toNanos());
         }
+    }
+
+    /** Returns how long the owner may still have a lease for {@code fence}, or empty if this contender has not created it. */
+    public Optional<Duration> findRemainingLease(FenceKey fence) {
+        return Optional.ofNullable(leaseExpiryNanos.get(fence))
+                .map(expiryNanos -> Duration.ofNanos(Math.max(0, expiryNanos - nanoTime.getAsLong())));
     }
 
     /**

@@ -10,6 +10,7 @@ import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
@@ -41,6 +42,14 @@ public final class CancellableStore extends ForwardingObjectStore {
     public void cancelRequests() {
         cancelled = true;
         requests.forEach(request -> request.cancel(false));
+    }
+
+    /** Blocks for {@code delay}, like a request that takes this long. */
+    void sleep(Duration delay) {
+        CompletableFuture<Void> timer = startRequest(CompletableFuture::new);
+        var _ = scheduler.awaitCompletion(timer, delay);
+        timer.complete(null);
+        Futures.getCompleted(timer);
     }
 
     @Override

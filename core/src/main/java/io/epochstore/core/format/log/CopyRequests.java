@@ -76,6 +76,12 @@ final class CopyRequests<T> implements AutoCloseable {
         }
     }
 
+    void startAllCopies() {
+        while (hasUnstartedCopy()) {
+            startNextCopy();
+        }
+    }
+
     /** Starts all copies, and blocks until {@code condition} holds or all have ended. */
     void runUntil(BooleanSupplier condition) {
         while (hasUnstartedCopy() && !condition.getAsBoolean()) {

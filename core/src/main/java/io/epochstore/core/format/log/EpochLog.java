@@ -1,21 +1,24 @@
 package io.epochstore.core.format.log;
 
 import com.google.common.collect.Iterables;
+import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.FencedException;
-import io.epochstore.core.format.layout.Fences;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SlotWriter;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Cancellable;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +27,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +37,13 @@ import org.jspecify.annotations.Nullable;
  * start, so operations wait in the source's open chunk and never as encoded chunks. Confined to one executor.
  *
  * <p>Up to {@link Format#LOG_WINDOW} slots are in flight. A chunk is committed only when it and every earlier chunk are
- * stored, since a successor recovers nothing above the first slot that it seals. It is stored when a majority of the
- * log's buckets hold it, and had no {@linkplain FenceKey fence} afterwards. {@link LogQuorum} reads and seals slots, and the
- * journal's log start trims them.
+ * stored, since a successor recovers nothing above the first slot that it seals. A copy is stored when its PUT has succeeded, and
+ * a {@link FenceLease} or a later probe shows that its bucket had no {@linkplain FenceKey fence}. {@link LogQuorum} reads and seals
+ * slots, and the journal's log start trims them.
  *
- * <p>A bucket may lose a copy or a seal unnoticed, so two majorities need not share a bucket that still has either. A stored
- * chunk with fewer than three copies therefore also waits for {@link Source#confirmSlots}. Every chunk then waits for
- * {@link Source#witnessSlots}.
+ * <p>A bucket may lose a copy or a seal unnoticed, so two majorities need not share a bucket that still has either. A chunk
+ * therefore needs a copy in each bucket of the {@link WriteSet}, or else a majority and a journal record with the committed
+ * offset. Every chunk then waits for {@link Source#witnessSlots}.
  */
 public final class EpochLog implements AutoCloseable {
     /** Supplies chunks and receives their outcomes, on the log's executor. Any method may call the log. */
@@ -50,11 +56,21 @@ public final class EpochLog implements AutoCloseable {
         @Nullable
         LogChunk takeChunk(LogKey slot, long committedOffset);
 
-        /**
-         * Confirms that no contender had fenced the journal before this call, and that none will end the log below {@code
-         * endOffset}. All slots below it are stored. The result fails with {@link FencedException} if the journal is fenced.
-         */
-        CompletableFuture<Void> confirmSlots(long endOffset);
+        /** Returns the fences that a copy in {@code bucket} must not follow. */
+        List<FenceKey> listFences(int bucket);
+
+        /** Commits {@code edits} in the journal, in call order. The result fails with {@link FencedException} if that is fenced. */
+        CompletableFuture<Void> commitInJournal(List<JournalEdit> edits);
+
+        /** Returns the duration of a {@link FenceLease}, which the epoch's record states. With 0, a probe follows each PUT. */
+        default Duration getLeaseDuration() {
+            return Duration.ZERO;
+        }
+
+        /** Returns a number that increases before {@link #witnessSlots} can succeed despite a revocation. */
+        default long getWitnessSession() {
+            return FenceLease.NO_SESSION;
+        }
 
         /**
          * Records outside the store that all slots below {@code endOffset} are stored and confirmed. They commit when the result
@@ -83,8 +99,8 @@ public final class EpochLog implements AutoCloseable {
     /** The PUT of a committed chunk's last copy is abandoned after one to two of these. */
     private static final Duration ABANDON_INTERVAL = Duration.ofMillis(250);
 
-    /** A chunk with this many copies needs no confirmation. */
-    private static final int FULL_COPY_COUNT = 3;
+    /** Leaves a record the time of 8 commits, before a log of one copy waits for it. */
+    private static final int RECORD_INTERVAL = Format.LOG_WINDOW - 8;
 
     /** How long a stored chunk waits for its last copy in a healthy bucket, before it asks for a confirmation too. */
     private static final Duration LAST_COPY_TIMEOUT = Duration.ofMillis(50);
@@ -93,14 +109,30 @@ public final class EpochLog implements AutoCloseable {
 
     private static final class PendingChunk {
         final LogChunk chunk;
+        final LogKey key;
         final CancellableStore requests;
         final Set<Integer> refusingBuckets = new HashSet<>();
-        int storedCount;
+        final List<Cancellable> timers = new ArrayList<>(0);
+
+        // Bit masks of indexes in the log's buckets: successful PUTs, the stored copies among them, and those that
+        // depend on a lease.
+        int writtenMask;
+        int storedMask;
+        int leasedMask;
+
+        /** The oldest session of the witness among the copies in {@link #leasedMask}. */
+        long leaseSession;
+
         boolean needsConfirmation;
 
         PendingChunk(LogChunk chunk, CancellableStore requests) {
             this.chunk = chunk;
+            this.key = chunk.header().key();
             this.requests = requests;
+        }
+
+        boolean awaitsProbe(int index) {
+            return (writtenMask & ~storedMask & (1 << index)) != 0;
         }
     }
 
@@ -111,6 +143,12 @@ public final class EpochLog implements AutoCloseable {
     private final Scheduler scheduler;
     private final SerialExecutor executor;
     private final Source source;
+    private final WriteSet writeSet;
+
+    /** In the order of {@link #buckets}. */
+    private final List<FenceLease> leases;
+
+    private final CancellableStore renewalRequests;
     private final Deque<PendingChunk> window = new ArrayDeque<>();
 
     /** Committed chunks whose last copy is still being written. */
@@ -126,7 +164,7 @@ public final class EpochLog implements AutoCloseable {
     private long committedOffset;
     private long nextOffset;
 
-    // The highest end offsets for which a confirmation was requested, and received.
+    // The highest end offsets for which a journal record was submitted, and has committed.
     private long confirmingOffset;
     private long confirmedOffset;
 
@@ -134,6 +172,7 @@ public final class EpochLog implements AutoCloseable {
     private long witnessingOffset;
     private long witnessedOffset;
 
+    private boolean reviewScheduled;
     private boolean appendRequested;
     private boolean pulling;
     private boolean stopping;
@@ -141,14 +180,24 @@ public final class EpochLog implements AutoCloseable {
 
     /** Creates the log of the epoch of {@code journal}, whose claim must be confirmed. */
     public EpochLog(
-            ContainerStore store, JournalState journal, Scheduler scheduler, SerialExecutor executor, Source source) {
+            ContainerStore store,
+            JournalState journal,
+            Environment environment,
+            SerialExecutor executor,
+            Source source) {
         this.store = store;
-        this.scheduler = scheduler;
+        this.scheduler = environment.scheduler();
         this.executor = executor;
         this.source = source;
         epoch = journal.epoch();
         buckets = journal.placement().logBuckets();
         majority = LogQuorum.computeMajority(buckets.size());
+        writeSet = new WriteSet(buckets, environment.clock(), source::getWitnessSession);
+        renewalRequests = new CancellableStore(store, scheduler);
+        leases = buckets.stream()
+                .map(bucket -> new FenceLease(
+                        source.listFences(bucket), source.getLeaseDuration(), source::getWitnessSession, environment))
+                .toList();
     }
 
     /** Returns the lowest uncommitted slot. */
@@ -197,6 +246,7 @@ public final class EpochLog implements AutoCloseable {
         closed = true;
         window.forEach(pending -> pending.chunk.close());
         Iterables.concat(window, incomplete).forEach(pending -> pending.requests.cancelRequests());
+        renewalRequests.cancelRequests();
         incomplete.clear();
         window.clear();
     }
@@ -242,45 +292,187 @@ public final class EpochLog implements AutoCloseable {
         window.addLast(pending);
         nextOffset++;
         permits.values().removeIf(CompletableFuture::isDone);
-        buckets.forEach(bucket -> writeCopy(pending, chunk.header().key().inBucket(bucket)));
+        for (int index = 0; index < buckets.size(); index++) {
+            writeCopy(pending, index);
+        }
     }
 
-    private void writeCopy(PendingChunk pending, LogKey copy) {
-        ContainerStore target = buckets.size() == 1 ? store : pending.requests.toContainerStore();
+    /** A request to the only bucket is never abandoned. */
+    private ContainerStore selectStore(CancellableStore requests) {
+        return buckets.size() == 1 ? store : requests.toContainerStore();
+    }
+
+    private void writeCopy(PendingChunk pending, int index) {
+        renewLeaseIfDue(index);
         ByteBuf content = pending.chunk.bytes().retainedDuplicate();
-        CompletableFuture<Void> stored =
-                SlotWriter.writeSlotAsync(target, copy, content, scheduler).whenComplete((_, _) -> content.release());
-        // The confirmation of a single copy reads both fences in one round.
-        if (buckets.size() > 1) {
-            stored = stored.thenCompose(
-                    _ -> scheduler.forkAction("probe-fence", () -> Fences.throwIfFenced(target, FenceKey.ofLog(copy))));
-        }
         Futures.addCallback(
-                stored,
-                _ -> executor.execute(() -> onCopyStored(pending, copy)),
-                cause -> executor.execute(() -> onCopyFailed(pending, copy, cause)));
+                SlotWriter.writeSlotAsync(selectStore(pending.requests), getCopy(pending, index), content, scheduler)
+                        .whenComplete((_, _) -> content.release()),
+                _ -> executor.execute(() -> onCopyWritten(pending, index)),
+                cause -> executor.execute(() -> onCopyFailed(pending, index, cause)));
     }
 
-    private void onCopyStored(PendingChunk pending, LogKey copy) {
-        if (++pending.storedCount == 1) {
-            confirmingBuckets[(int) (copy.offset() % confirmingBuckets.length)] = copy.bucket();
+    private LogKey getCopy(PendingChunk pending, int index) {
+        return pending.key.inBucket(buckets.get(index));
+    }
+
+    private void renewLeaseIfDue(int index) {
+        CompletableFuture<Void> renewal = leases.get(index).renewIfDue(selectStore(renewalRequests));
+        if (renewal != null) {
+            Futures.addCallback(renewal, _ -> {}, cause -> {
+                if (cause instanceof FencedException) {
+                    executor.execute(() -> failLog(cause));
+                }
+            });
         }
-        pending.refusingBuckets.remove(copy.bucket());
-        if (pending.storedCount == majority) {
-            if (buckets.size() == FULL_COPY_COUNT && buckets.stream().allMatch(store.buckets()::isHealthy)) {
-                executor.schedule(LAST_COPY_TIMEOUT, () -> {
-                    pending.needsConfirmation = true;
-                    commitStoredChunks();
-                });
-            } else {
-                pending.needsConfirmation = true;
+    }
+
+    private void onCopyWritten(PendingChunk pending, int index) {
+        if (closed) {
+            return;
+        }
+        pending.writtenMask |= 1 << index;
+        FenceLease.Probe probe = leases.get(index).findCoveringProbe();
+        if (probe == null) {
+            // A single copy cannot commit before the earlier ones, whose probe will cover it.
+            if (buckets.size() > 1 || findFirstOffsetWithout(other -> other.writtenMask != 0) > pending.key.offset()) {
+                probeAfterPut(pending, index);
+            }
+            return;
+        }
+        List<PendingChunk> covered = listAwaitingProbe(pending, index);
+        if (probe.result().state() == Future.State.SUCCESS) {
+            onCopiesLeased(covered, index, probe.session());
+        } else {
+            Futures.addCallback(
+                    probe.result(),
+                    _ -> executor.execute(() -> onCopiesLeased(covered, index, probe.session())),
+                    _ -> executor.execute(() -> probeAfterPut(pending, index)));
+        }
+    }
+
+    /** Includes {@code first}, which may have committed and left the window. */
+    private List<PendingChunk> listAwaitingProbe(PendingChunk first, int index) {
+        return Stream.concat(Stream.of(first), window.stream())
+                .filter(pending -> pending.awaitsProbe(index))
+                .toList();
+    }
+
+    /** If {@code session} has ended, {@link #revokeOutdatedLeases} undoes this before any commit. */
+    private void onCopiesLeased(List<PendingChunk> covered, int index, long session) {
+        for (PendingChunk pending : covered) {
+            if (pending.awaitsProbe(index)) {
+                pending.leaseSession = pending.leasedMask == 0 ? session : Math.min(pending.leaseSession, session);
+                pending.leasedMask |= 1 << index;
+                recordStoredCopy(pending, index);
             }
         }
         commitStoredChunks();
     }
 
+    /** The probe also covers the other chunks that await one, so that none waits for the retries of its own. */
+    private void probeAfterPut(PendingChunk pending, int index) {
+        if (closed || !pending.awaitsProbe(index)) {
+            return;
+        }
+        List<PendingChunk> covered = listAwaitingProbe(pending, index);
+        FenceLease lease = leases.get(index);
+        FenceLease.Probe probe = lease.startProbe(selectStore(pending.requests));
+        Futures.addCallback(
+                probe.result(),
+                _ -> executor.execute(() -> {
+                    lease.recordSuccess(probe);
+                    covered.forEach(other -> recordStoredCopy(other, index));
+                    commitStoredChunks();
+                }),
+                cause -> executor.execute(() -> onCopyFailed(pending, index, cause)));
+    }
+
+    /** Replaces the leases of an ended session of the witness by probes, since that may have missed a revocation. */
+    private void revokeOutdatedLeases() {
+        long session = source.getWitnessSession();
+        for (PendingChunk pending : window) {
+            if (pending.leasedMask != 0 && pending.leaseSession != session) {
+                int leasedMask = pending.leasedMask;
+                pending.storedMask &= ~leasedMask;
+                pending.leasedMask = 0;
+                streamIndexes(leasedMask).forEach(index -> probeAfterPut(pending, index));
+            }
+        }
+    }
+
+    private IntStream streamIndexes(int mask) {
+        return IntStream.range(0, buckets.size()).filter(index -> (mask & (1 << index)) != 0);
+    }
+
+    private void recordStoredCopy(PendingChunk pending, int index) {
+        if (closed || !pending.awaitsProbe(index)) {
+            return;
+        }
+        boolean isFirstCopy = pending.storedMask == 0;
+        pending.storedMask |= 1 << index;
+        pending.refusingBuckets.remove(buckets.get(index));
+        if (isFirstCopy) {
+            confirmingBuckets[(int) (pending.key.offset() % confirmingBuckets.length)] = buckets.get(index);
+        }
+        if (writeSet.isComplete(pending.storedMask)) {
+            pending.timers.forEach(Cancellable::cancel);
+        } else if (isFirstCopy) {
+            pending.timers.add(executor.schedule(WriteSet.LATE_COPY_DELAY, () -> recordLateCopies(pending)));
+        } else {
+            awaitLastCopy(pending);
+        }
+    }
+
+    private void awaitLastCopy(PendingChunk pending) {
+        if (writeSet.isSatisfiedBy(pending.storedMask)) {
+            // Takes effect only if the write set changes, or its session ends, before the commit.
+            pending.needsConfirmation = true;
+        } else if (streamIndexes(~pending.storedMask).map(buckets::get).allMatch(store.buckets()::isHealthy)) {
+            pending.timers.add(executor.schedule(LAST_COPY_TIMEOUT, () -> {
+                pending.needsConfirmation = true;
+                commitStoredChunks();
+            }));
+        } else {
+            pending.needsConfirmation = true;
+            // A bucket counts as slow for long after it has recovered, so only an outage spares the measurement.
+            if (streamIndexes(~pending.storedMask).map(buckets::get).noneMatch(store.buckets()::isReachable)) {
+                pending.timers.forEach(Cancellable::cancel);
+                recordLateCopies(pending);
+            }
+        }
+    }
+
+    private void recordLateCopies(PendingChunk pending) {
+        streamIndexes(~pending.storedMask).forEach(writeSet::recordLateCopy);
+        reviewWriteSet();
+    }
+
+    /** The record states the committed offset, so that a contender needs only the latest write set. */
+    private void reviewWriteSet() {
+        if (closed) {
+            return;
+        }
+        if (writeSet.proposeChange()) {
+            confirmSlots(
+                    findFirstUnstoredOffset(),
+                    List.of(new JournalEdit.SetWriteSet(writeSet.listProposedBuckets())),
+                    () -> {
+                        writeSet.commitChange();
+                        reviewWriteSet();
+                    });
+        } else if (writeSet.isReduced() && !reviewScheduled) {
+            reviewScheduled = true;
+            executor.schedule(WriteSet.LATE_COPY_DELAY, () -> {
+                reviewScheduled = false;
+                reviewWriteSet();
+            });
+        }
+    }
+
     /** One seal or fence is enough to stop, and one refusal is retried: the slot could otherwise wait for a bucket that is down. */
-    private void onCopyFailed(PendingChunk pending, LogKey copy, Throwable cause) {
+    private void onCopyFailed(PendingChunk pending, int index, Throwable cause) {
+        LogKey copy = getCopy(pending, index);
         pending.refusingBuckets.add(copy.bucket());
         if (!isPending(copy)) {
             return;
@@ -294,7 +486,7 @@ public final class EpochLog implements AutoCloseable {
         } else {
             executor.schedule(REFUSED_COPY_RETRY_DELAY, () -> {
                 if (isPending(copy)) {
-                    writeCopy(pending, copy);
+                    writeCopy(pending, index);
                 }
             });
         }
@@ -306,21 +498,36 @@ public final class EpochLog implements AutoCloseable {
     }
 
     private boolean isStored(PendingChunk pending) {
-        return pending.storedCount >= majority;
+        return Integer.bitCount(pending.storedMask) >= majority;
+    }
+
+    /** A contender reads at least one window above the journal's offset, and so finds a single copy above lost ones. */
+    private boolean isConfirmed(PendingChunk pending) {
+        long offset = pending.key.offset();
+        return offset < confirmedOffset
+                || (writeSet.isSatisfiedBy(pending.storedMask)
+                        && (buckets.size() > 1 || offset < confirmedOffset + Format.LOG_WINDOW));
     }
 
     private void commitStoredChunks() {
+        if (closed) {
+            return;
+        }
         witnessConfirmedSlots();
-        while (!window.isEmpty() && committedOffset < witnessedOffset) {
+        revokeOutdatedLeases();
+        while (!window.isEmpty() && committedOffset < witnessedOffset && isConfirmed(window.getFirst())) {
             PendingChunk pending = window.removeFirst();
             committedOffset++;
-            if (pending.storedCount < buckets.size()) {
+            if (!writeSet.isComplete(pending.storedMask)) {
                 incomplete.addLast(pending);
                 if (incomplete.size() == 1) {
                     scheduleAbandonment();
                 }
             }
             source.onCommitted(pending.chunk);
+            if (committedOffset % RECORD_INTERVAL == 0 && committedOffset > confirmingOffset && !closed) {
+                confirmSlots(committedOffset, List.of(), () -> {});
+            }
         }
         requestConfirmationIfDue();
         pullChunks();
@@ -328,7 +535,7 @@ public final class EpochLog implements AutoCloseable {
 
     /** An unconfirmed slot may lie above the log's end, so its position in the witness would report a loss that never happened. */
     private void witnessConfirmedSlots() {
-        long endOffset = findFirstUnconfirmedOffset();
+        long endOffset = findFirstOffsetWithout(this::isConfirmed);
         if (endOffset <= witnessingOffset) {
             return;
         }
@@ -341,15 +548,17 @@ public final class EpochLog implements AutoCloseable {
         }
     }
 
-    private long findFirstUnconfirmedOffset() {
-        long offset = committedOffset;
+    private long findFirstUnstoredOffset() {
+        return findFirstOffsetWithout(this::isStored);
+    }
+
+    private long findFirstOffsetWithout(Predicate<PendingChunk> condition) {
         for (PendingChunk pending : window) {
-            if (pending.storedCount < FULL_COPY_COUNT && offset >= confirmedOffset) {
-                return offset;
+            if (!condition.test(pending)) {
+                return pending.key.offset();
             }
-            offset++;
         }
-        return offset;
+        return committedOffset + window.size();
     }
 
     private void commitAfter(CompletableFuture<Void> step, Runnable recordResult) {
@@ -363,22 +572,27 @@ public final class EpochLog implements AutoCloseable {
     }
 
     private void requestConfirmationIfDue() {
-        long storedOffset = committedOffset;
-        boolean due = false;
-        for (PendingChunk pending : window) {
-            if (!isStored(pending)) {
-                break;
-            }
-            due |= pending.needsConfirmation
-                    && pending.storedCount < FULL_COPY_COUNT
-                    && storedOffset >= confirmingOffset;
-            storedOffset++;
+        long storedOffset = findFirstUnstoredOffset();
+        if (findFirstOffsetWithout(pending -> !needsJournalRecord(pending)) < storedOffset) {
+            confirmSlots(storedOffset, List.of(), () -> {});
         }
-        if (due) {
-            long endOffset = storedOffset;
-            confirmingOffset = endOffset;
-            commitAfter(source.confirmSlots(endOffset), () -> confirmedOffset = Math.max(confirmedOffset, endOffset));
-        }
+    }
+
+    private boolean needsJournalRecord(PendingChunk pending) {
+        return (pending.needsConfirmation || buckets.size() == 1)
+                && pending.key.offset() >= confirmingOffset
+                && !isConfirmed(pending);
+    }
+
+    /** Commits a journal record with {@code otherEdits}, after which no contender ends the log below {@code endOffset}. */
+    private void confirmSlots(long endOffset, List<JournalEdit> otherEdits, Runnable onCommitted) {
+        List<JournalEdit> edits = new ArrayList<>(otherEdits);
+        edits.addFirst(new JournalEdit.CommitLog(endOffset));
+        confirmingOffset = Math.max(confirmingOffset, endOffset);
+        commitAfter(source.commitInJournal(edits), () -> {
+            confirmedOffset = Math.max(confirmedOffset, endOffset);
+            onCommitted.run();
+        });
     }
 
     private void scheduleAbandonment() {

@@ -78,10 +78,7 @@ public record LogQuorum(
     public void createFence(List<LogKey> copies, Fences fences) {
         for (int attempt = 1; ; attempt++) {
             try {
-                var _ = askMajority(copies, (bucket, copy) -> {
-                    fences.ensureCreated(bucket, FenceKey.ofLog(copy));
-                    return new Slot.Absent<>();
-                });
+                var _ = askMajority(copies, (bucket, copy) -> ensureFenced(bucket, copy, fences));
                 return;
             } catch (ObjectStoreException refusal) {
                 if (copies.size() == 1 || attempt == MAX_FENCE_ATTEMPTS) {
@@ -92,12 +89,53 @@ public record LogQuorum(
         }
     }
 
-    /** Creates {@code seal} in each of {@code copies} that is free, after the fence of its bucket. The result is written or sealed. */
+    /** Like {@link #createFence}, and gives the last bucket a moment too, for a caller that does not know the write set. */
+    public void createFenceInAllBuckets(List<LogKey> copies, Fences fences) {
+        createFence(copies, fences);
+        try (var requests = prepareRequests(copies, (bucket, copy) -> ensureFenced(bucket, copy, fences), _ -> {})) {
+            requests.startAllCopies();
+            for (int index = 0; index < copies.size(); index++) {
+                requests.awaitOutcome(LAST_COPY_TIMEOUT);
+            }
+        }
+    }
+
+    private static Slot<StoredLogHeader> ensureFenced(ContainerStore bucket, LogKey copy, Fences fences) {
+        fences.ensureCreated(bucket, FenceKey.ofLog(copy));
+        return new Slot.Absent<>();
+    }
+
+    /**
+     * Creates {@code seal} in each of {@code copies} that is free, after the fence of its bucket and the owner's lease there. The
+     * result is written or sealed.
+     */
     public Observation sealSlot(List<LogKey> copies, byte[] seal, Fences fences) {
-        return askMajority(copies, (bucket, copy) -> {
-            fences.ensureCreated(bucket, FenceKey.ofLog(copy));
-            return SlotWriter.sealSlot(bucket, copy, seal, () -> readCopy(bucket, copy));
-        });
+        return askMajority(copies, (bucket, copy) -> sealCopy(bucket, copy, seal, fences));
+    }
+
+    /** Like {@link #createFence}, in both {@code members} of a write set. See {@link #askMembers} for the exception. */
+    public void createFenceInMembers(List<LogKey> members, Fences fences) {
+        var _ = askMembers(members, (bucket, copy) -> ensureFenced(bucket, copy, fences));
+    }
+
+    /** Like {@link #sealSlot}, in both {@code members} of a write set. See {@link #askMembers} for the exception. */
+    public Observation sealSlotInMembers(List<LogKey> members, byte[] seal, Fences fences) {
+        return askMembers(members, (bucket, copy) -> sealCopy(bucket, copy, seal, fences));
+    }
+
+    private Slot<StoredLogHeader> sealCopy(ContainerStore bucket, LogKey copy, byte[] seal, Fences fences) {
+        fences.ensureCreated(bucket, FenceKey.ofLog(copy));
+        Duration remainingLease =
+                fences.findRemainingLease(FenceKey.ofLog(copy)).orElseThrow();
+        if (remainingLease.isPositive()) {
+            // The other two buckets usually decide the slot first, which must end this wait.
+            if (bucket.objects() instanceof CancellableStore requests) {
+                requests.sleep(remainingLease);
+            } else {
+                scheduler.sleep(remainingLease);
+            }
+        }
+        return SlotWriter.sealSlot(bucket, copy, seal, () -> readCopy(bucket, copy));
     }
 
     /** Like {@link #sealSlot}, for an owner that has stopped. It needs no fence, and does not read an occupied copy. */
@@ -254,6 +292,27 @@ public record LogQuorum(
         try (var requests = prepareRequests(copies, operation, _ -> {})) {
             awaitMajority(requests, computeMajority(copies.size()));
             return combineAnswers(requests.getAnswers(), copies.size());
+        }
+    }
+
+    /** Waits for both {@code members}. Reports the copy in an unreachable bucket as missing, so that the caller decides again. */
+    private Observation askMembers(
+            List<LogKey> members, BiFunction<ContainerStore, LogKey, Slot<StoredLogHeader>> operation) {
+        try (var requests = prepareRequests(members, operation, _ -> {})) {
+            requests.startAllCopies();
+            while (!requests.getRunningCopies().isEmpty()) {
+                requests.awaitOutcome(HEDGE_DELAY);
+                for (LogKey copy : requests.getRunningCopies()) {
+                    if (!store.buckets().isReachable(copy.bucket())) {
+                        throw CorruptObjectException.forMissingObject(
+                                copy, "its bucket is unreachable, and is one of the two in the log's write set");
+                    }
+                }
+            }
+            if (!requests.getFailures().isEmpty()) {
+                throw requests.getFailures().getFirst();
+            }
+            return combineAnswers(requests.getAnswers(), members.size());
         }
     }
 

@@ -126,9 +126,9 @@ public final class VersionSet {
         }
     }
 
-    /** Commits a {@link JournalEdit.CommitLog}. The limit on records does not apply, since a handoff waits for the log. */
-    public CompletableFuture<Void> commitLog(long endOffset) {
-        return submitEdits(List.of(new JournalEdit.CommitLog(endOffset)));
+    /** Commits the edits that log slots wait for. The limit on records does not apply, since a handoff waits for the log. */
+    public CompletableFuture<Void> commitLog(List<JournalEdit> edits) {
+        return submitEdits(edits);
     }
 
     private void commitRecord(List<? extends JournalEdit> edits) {

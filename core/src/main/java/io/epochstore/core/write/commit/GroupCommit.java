@@ -3,6 +3,8 @@ package io.epochstore.core.write.commit;
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.format.journal.JournalEdit;
+import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.format.log.LogBatch;
@@ -95,7 +97,7 @@ public final class GroupCommit implements EpochLog.Source {
         this.stallTimer = new OneShotTimer(context.executor(), this::detachOpenPayloads);
         this.schedule = nodeSchedule.createEntry(context.executor(), this::writeIfSlotAvailable);
         this.writer = new EpochLog(
-                context.store(), context.journal().getState(), context.getScheduler(), context.executor(), this);
+                context.store(), context.journal().getState(), context.environment(), context.executor(), this);
     }
 
     /** Returns the lowest uncommitted log slot. Thread-safe. */
@@ -262,8 +264,23 @@ public final class GroupCommit implements EpochLog.Source {
     }
 
     @Override
-    public CompletableFuture<Void> confirmSlots(long endOffset) {
-        return protocol.confirmSlots(endOffset);
+    public List<FenceKey> listFences(int bucket) {
+        return protocol.listFences(bucket);
+    }
+
+    @Override
+    public CompletableFuture<Void> commitInJournal(List<JournalEdit> edits) {
+        return protocol.commitInJournal().apply(edits);
+    }
+
+    @Override
+    public Duration getLeaseDuration() {
+        return protocol.leaseDuration();
+    }
+
+    @Override
+    public long getWitnessSession() {
+        return protocol.witness().getSession();
     }
 
     @Override
@@ -284,7 +301,6 @@ public final class GroupCommit implements EpochLog.Source {
         confirmer.recordCommittedSlot(content.header().key().offset());
         account.releaseAtCommit(requestBytes);
         group.requests.forEach(PendingRequest::onDurable);
-        protocol.recordCommit(committedOffset);
         listener.onCommitted(chunk, latencyNanos);
         if (drained != null && inFlight.isEmpty()) {
             drained.complete(null);

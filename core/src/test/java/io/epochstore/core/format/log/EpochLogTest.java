@@ -2,9 +2,11 @@ package io.epochstore.core.format.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
@@ -37,15 +39,20 @@ class EpochLogTest {
                     : new StoreFault.None());
             SerialExecutor executor = environment.scheduler().newSerialExecutor();
 
-            var writer = new EpochLog(
-                    store, JournalState.createInitial(0), environment.scheduler(), executor, new EpochLog.Source() {
+            var writer =
+                    new EpochLog(store, JournalState.createInitial(0), environment, executor, new EpochLog.Source() {
                         @Override
                         public LogChunk takeChunk(LogKey slot, long committedOffset) {
                             return new LogBatch().assembleChunk(store.clusterId(), slot, committedOffset, 0, allocator);
                         }
 
                         @Override
-                        public CompletableFuture<Void> confirmSlots(long endOffset) {
+                        public List<FenceKey> listFences(int bucket) {
+                            return List.of();
+                        }
+
+                        @Override
+                        public CompletableFuture<Void> commitInJournal(List<JournalEdit> edits) {
                             return CompletableFuture.completedFuture(null);
                         }
 

@@ -1,0 +1,268 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerStatus;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.recovery.Takeover;
+import io.epochstore.core.simulation.SimulatedBuckets;
+import io.epochstore.core.witness.SimulatedWitness;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The log buckets are 1 to 3, and each scenario starts with an outage of bucket 3. */
+class WriteSetTest {
+    private static final List<Integer> FULL_SET = List.of(1, 2, 3);
+
+    private static final class Fixture {
+        final TestCluster cluster;
+        final SimulatedBuckets buckets;
+        final SimulatedWitness witness;
+        final Container owner;
+        final Writer writer;
+        int appendCount;
+        int downBucket;
+        StoreFault journalFault = new StoreFault.None();
+
+        Fixture(TestCluster cluster) {
+            this.cluster = cluster;
+            buckets = cluster.useBuckets(1, 3);
+            witness = cluster.useWitness();
+            owner = cluster.openContainer("owner");
+            writer = cluster.createSegment(owner, "a");
+            cluster.store.setFaultInjector(this::chooseFault);
+            setDownBucket(3);
+        }
+
+        private StoreFault chooseFault(StoreRequest request) {
+            if (request.key().endsWith(".b" + downBucket)) {
+                return TRANSIENT_FAILURE;
+            }
+            return request.key().contains("/journal/") ? journalFault : new StoreFault.None();
+        }
+
+        /** No bucket has the index 4. */
+        void setDownBucket(int bucket) {
+            downBucket = bucket;
+            buckets.loseBucket(bucket);
+        }
+
+        CompletableFuture<Long> startAppend() {
+            return cluster.startAppend(owner, writer.newAppend(++appendCount, "x"));
+        }
+
+        void appendSequentially(int count) {
+            for (int index = 0; index < count; index++) {
+                cluster.await(startAppend());
+            }
+        }
+
+        /** Returns with a last slot that the journal does not record. */
+        void reduceWriteSet() {
+            appendSequentially(14);
+            assertThat(readJournal().listWriteSet()).containsExactly(1, 2);
+            assertThat(readJournal().committedLogOffset()).isLessThan(getLogEnd());
+        }
+
+        /** Takes no simulated time. */
+        JournalState readJournal() {
+            var store = new ContainerStore(
+                    cluster.store.getBackingStore(), TestCluster.CLUSTER.clusterId(), TestCluster.CONTAINER_ID);
+            return new Takeover(store, cluster.environment)
+                    .recoverReadOnly(TakeoverHint.NONE)
+                    .orElseThrow()
+                    .journal();
+        }
+
+        long getLogEnd() {
+            return owner.getStatus().hint().logOffset();
+        }
+
+        void loseLastSlotInBucket2() {
+            assertThat(cluster.getObjects().remove("c3/E1/log/O" + (getLogEnd() - 1) + ".b2"))
+                    .isNotNull();
+        }
+
+        /** Stops the owner, and replaces the outage by one of bucket 1. */
+        Container startTakeoverWithoutBucket1() {
+            owner.close();
+            setDownBucket(1);
+            Container next = cluster.createContainer("next", TestCluster.CONTAINER_ID);
+            var _ = next.open(TakeoverHint.NONE);
+            cluster.sleepMillis(15_000);
+            return next;
+        }
+
+        void assertTakeoverWaitsForBucket1() {
+            Container next = startTakeoverWithoutBucket1();
+            assertThat(next.getStatus().state()).isNotEqualTo(ContainerStatus.State.SERVING);
+            setDownBucket(4);
+            cluster.sleepMillis(30_000);
+            assertHasAllAppends(next);
+        }
+
+        void assertHasAllAppends(Container container) {
+            assertThat(cluster.readAll(container, writer)).isEqualTo("x".repeat(appendCount));
+        }
+    }
+
+    private static void runWithOutage(Consumer<Fixture> scenario) {
+        runScenario(cluster -> scenario.accept(new Fixture(cluster)));
+    }
+
+    @Test
+    void commitsInAReducedSetNeedNoJournalRecord() {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+            fixture.journalFault = new StoreFault.Hold(new CompletableFuture<>());
+
+            fixture.appendSequentially(5);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fullSetReturnsWithTheBucketOrWhenTheLogIsIdle(boolean bucketReturns) {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+
+            if (bucketReturns) {
+                fixture.setDownBucket(4);
+                fixture.appendSequentially(80);
+            } else {
+                fixture.cluster.sleepMillis(2000);
+            }
+
+            assertThat(fixture.readJournal().listWriteSet()).isEqualTo(FULL_SET);
+        });
+    }
+
+    @Test
+    void commitsContinueWhenTheOutageMovesToAMember() {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+
+            fixture.setDownBucket(1);
+            fixture.appendSequentially(60);
+
+            assertThat(fixture.readJournal().listWriteSet()).containsExactly(2, 3);
+        });
+    }
+
+    @Test
+    void snapshotKeepsTheWriteSet() {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+
+            for (long offset = 0; offset == 0 || offset % Format.SNAPSHOT_INTERVAL != 0; ) {
+                fixture.appendSequentially(1);
+                offset = fixture.owner.getStatus().hint().journalOffset() - 1;
+            }
+
+            assertThat(fixture.readJournal().listWriteSet()).containsExactly(1, 2);
+        });
+    }
+
+    @Test
+    void takeoverNeedsNoMemberThatIsDownWhileTheWitnessHasTheEnd() {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+
+            Container next = fixture.startTakeoverWithoutBucket1();
+
+            assertThat(next.getStatus().state()).isEqualTo(ContainerStatus.State.SERVING);
+            fixture.assertHasAllAppends(next);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takeoverWaitsForTheMemberThatHasTheLastCopy(boolean witnessIsEmptied) {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+            fixture.loseLastSlotInBucket2();
+            if (witnessIsEmptied) {
+                fixture.cluster.useWitness();
+            }
+
+            fixture.assertTakeoverWaitsForBucket1();
+        });
+    }
+
+    @Test
+    void takeoverWaitsForAMemberAfterTheWitnessHasLostJournalRecords() {
+        runWithOutage(fixture -> {
+            fixture.cluster.sleepMillis(1000);
+            var backup = fixture.witness.takeSnapshot();
+            fixture.reduceWriteSet();
+            fixture.loseLastSlotInBucket2();
+            fixture.cluster.useWitness().restoreSnapshot(backup);
+
+            fixture.assertTakeoverWaitsForBucket1();
+        });
+    }
+
+    @Test
+    void recordThatRestoresTheFullSetCoversTheEarlierSlots() {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+            fixture.cluster.sleepMillis(2000);
+            assertThat(fixture.readJournal().listWriteSet()).isEqualTo(FULL_SET);
+            fixture.loseLastSlotInBucket2();
+            fixture.cluster.useWitness();
+
+            fixture.assertTakeoverWaitsForBucket1();
+        });
+    }
+
+    @Test
+    void slotThatTheWitnessLacksIsRecordedInTheJournal() {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+            var backup = fixture.witness.takeSnapshot();
+            fixture.witness.setCondition(SimulatedWitness.Condition.REFUSING);
+            fixture.appendSequentially(1);
+            fixture.loseLastSlotInBucket2();
+            fixture.cluster.useWitness().restoreSnapshot(backup);
+
+            fixture.assertTakeoverWaitsForBucket1();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoCopiesCommitNothingWhileARecordChangesTheSet(boolean restoresFullSet) {
+        runWithOutage(fixture -> {
+            var release = new CompletableFuture<Void>();
+            if (restoresFullSet) {
+                fixture.reduceWriteSet();
+            }
+            fixture.journalFault = new StoreFault.HoldResponse(release);
+            fixture.cluster.sleepMillis(2000);
+
+            List<CompletableFuture<Long>> appends = new ArrayList<>();
+            for (int index = 0; index < 10; index++) {
+                appends.add(fixture.startAppend());
+                fixture.cluster.sleepMillis(150);
+            }
+
+            assertThat(appends).noneMatch(CompletableFuture::isDone);
+            release.complete(null);
+            appends.forEach(fixture.cluster::await);
+        });
+    }
+}
