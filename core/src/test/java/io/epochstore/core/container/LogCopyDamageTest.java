@@ -240,7 +240,10 @@ class LogCopyDamageTest {
             owner.close();
             cluster.sleepMillis(1000);
             cluster.clearFaults();
-            cluster.getObjects().keySet().removeIf(key -> key.equals(SECOND_RECORD) || key.equals("c3/E2/journal/O1"));
+            // Any surviving record of the successor would state where the log ends.
+            cluster.getObjects()
+                    .keySet()
+                    .removeIf(key -> key.equals(SECOND_RECORD) || key.startsWith("c3/E2/journal/"));
 
             cluster.injectFault(request -> request.key().endsWith("E1/log/O2.b3"), TRANSIENT_FAILURE);
             assertThatThrownBy(() -> cluster.repairContainer(buckets)).hasMessageContaining("does not answer");
