@@ -39,3 +39,32 @@ stalls, so a connected consumer never needs a second scan, and learns the final 
 which a cursor does not need.
 
 Damage blocks one segment, not the subscription: otherwise one lost block would stop the alerts of a whole fleet.
+
+The simulation found one defect before the first commit: the load marked the removed cursor of a deleted segment as pending, and the failure
+of its read then stopped the container. A defect in a delivery now ends only its subscription.
+
+## Measurements
+
+At 8e72193a, on an idle 32-core machine. Three benchmarks ran at a time, each always on the same ten cores, so a difference between the sets of cores
+would show as one between the versions.
+
+| Workload | Version | Appends a CPU-second | Steady p99, ms | Tail p99, ms | Crash stall, ms |
+|---|---|---|---|---|---|
+| `vehicles-slice` | 9b870776 | 39,100; 37,400; 36,200 | 357; 348; 316 | 352; 345; 314 | 1,912; 1,672; 1,528 |
+| The same | 8e72193a | 34,500; 30,700; 30,200 | 566; 593; 518 | 563; 586; 514 | 2,214; 2,057; 2,031 |
+| With one prefix consumer instead | 8e72193a | 29,600 | 396 | 391 | 1,973 |
+| Without subscriptions | 8e72193a | 36,500 | 349 | | 1,836 |
+| `prefix-consumers`, 35 s | 8e72193a | 9,100 | 404 | 402 | |
+
+- With three consumers of 200,000 segments, the tail p99 equals that of the acknowledgements. Their deliveries were 5% of the node's samples; loads of uncached rows were 53%.
+- 8e72193a is slower than 9b870776 on `vehicles-slice`. The cause is not isolated. Its p99 rises only with single subscriptions.
+- A delivery costs about 6 microseconds for 2 KB on either kind of subscription, a sixth of the node's time. I had expected the prefix subscription to be cheaper.
+  The guess is that gRPC's two copies cost what the batching saves; that is not profiled.
+- On a loaded machine, three consumers of 50,000 segments caught up in 12 s after a pause of 35 s. A third of that work was the lookup of each segment in the live log and the tables.
+
+## The load generator
+
+It compared deliveries by visiting every subscription 20 times a second, and a sender computed the popularity of all segments at each start and shift.
+A sender also needs about 12 microseconds for an append among many writers, so its quota of 80,000 a second took a whole core. These three were changed together, and their gains
+were not measured alone. On the idle machine, the old generator kept up with `vehicles-slice` too: both have a send lag of 2 ms at the 99th percentile, and the new one takes 14% more CPU time.
+Two generators with 250,000 segments and 500,000 writers at 10,000 appends a second had a lag of 12 ms on four shared cores. The run took 5 minutes, of which 1.5 were the set-up, and 2 the checks.
