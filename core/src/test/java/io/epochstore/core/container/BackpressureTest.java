@@ -206,8 +206,16 @@ class BackpressureTest {
     @Test
     void failingCompactionUploadsLeaveMemoryForOtherContainers() {
         var memory = new MemorySettings(
-                1 << 30, 1 << 28, 1 << 24, 1 << 24, /* compactionBytes= */ 100_000, 1 << 20, 1 << 20, 1 << 24);
-        runScenario(ContainerConfig.DEFAULT.withMemory(memory), 3, cluster -> {
+                1 << 30,
+                /* appendBytes= */ 150_000,
+                1 << 24,
+                1 << 24,
+                /* compactionBytes= */ 100_000,
+                1 << 20,
+                1 << 20,
+                1 << 24);
+        var onlyPacks = new CheckpointSettings(128_000_000, 128, Duration.ofSeconds(15), Integer.MAX_VALUE, 8);
+        runScenario(ContainerConfig.DEFAULT.withMemory(memory).withCheckpoint(onlyPacks), 3, cluster -> {
             List<CompletableFuture<Void>> compactions = new ArrayList<>();
             for (int containerId = 0; containerId < 2; containerId++) {
                 Container container = cluster.createContainer("a", containerId);
@@ -220,8 +228,10 @@ class BackpressureTest {
                 compactions.add(container.compactNow());
                 cluster.sleepMillis(10_000);
             }
+            assertThat(compactions.getFirst()).isNotDone();
             assertThat(compactions.getLast()).isCompleted();
             cluster.clearFaults();
+            cluster.await(compactions.getFirst());
         });
     }
 
