@@ -58,6 +58,10 @@ Compressed table blocks were not built. They would save about 45% of these bytes
 A Bloom filter in each log header cut the search of the log from 1,950 samples in 120 s to 940 in 180 s, although the log is longer. Bimodal insertion then made a third of the loads hits.
 It also lets most new rows die young: before, each one survived several young collections, and a full collection ran every 10 s. Between merges of packs, the node went from 0.55 to 0.49 cores.
 
+**The latency had another cause.** The median was 250 ms, against about 180 for cached rows. A tick reads the sockets and writes the chunk, so an append whose rows must be loaded was applied a few milliseconds
+too late, and waited a whole period. A due chunk now waits briefly for the requests that are already queued. In simultaneous runs with appends of 32 bytes, the median of six 30 s intervals fell from 250 to 187 ms,
+and their p99 from 375 to 523 ms to 317 to 447, for 4% fewer log PUTs. CPU time was 0.41 against 0.37 cores, which one pair of runs cannot distinguish.
+
 ## The page cache
 
 Loading a page once its own misses reach a sixteenth of it bounds the amplification, but a consumer that catches up on extents of 200 bytes would make 370 GETs for each page. So hits also earn credit, which pays for the next pages at their second miss.

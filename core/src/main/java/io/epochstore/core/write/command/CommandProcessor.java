@@ -87,6 +87,7 @@ public final class CommandProcessor {
     private void queueCommand(Command<?> command) {
         long serial = nextSerial++;
         queue.addLast(command);
+        log.announceRequest(serial);
         boolean loadPlanned = rows.hasUnloadedRows();
         command.pinRows(rows, serial);
         if (!loadPlanned && rows.hasUnloadedRows()) {

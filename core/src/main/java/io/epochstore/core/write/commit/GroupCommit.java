@@ -44,6 +44,9 @@ public final class GroupCommit implements EpochLog.Source {
     /** A chunk that is this long overdue may wait for a whole outage, so its requests release their shared buffers. */
     private static final Duration STALL_DELAY = Duration.ofMillis(100);
 
+    /** A due chunk waits for queued requests for at most the commit latency divided by this. */
+    private static final int HOLD_LATENCY_DIVISOR = 3;
+
     private final EpochContext context;
     private final CommitClock commitClock;
     private final CommitSettings settings;
@@ -57,10 +60,15 @@ public final class GroupCommit implements EpochLog.Source {
     private final Deque<Group> inFlight = new ArrayDeque<>();
     private final Set<PendingRequest<?>> unconfirmed = new LinkedHashSet<>();
     private final OneShotTimer stallTimer;
+    private final OneShotTimer holdTimer;
     private LogBatch openBatch = new LogBatch();
     private Group open = new Group();
 
     private long appliedSerial;
+    private long queuedSerial;
+
+    /** The last request for which the open chunk waits although it is due, or 0 if it is not yet due. */
+    private long awaitedSerial;
 
     private @Nullable CompletableFuture<Void> drained;
     private volatile long committedOffset;
@@ -95,7 +103,8 @@ public final class GroupCommit implements EpochLog.Source {
         this.protocol = protocol;
         this.listener = listener;
         this.stallTimer = new OneShotTimer(context.executor(), this::detachOpenPayloads);
-        this.schedule = nodeSchedule.createEntry(context.executor(), this::writeIfSlotAvailable);
+        this.holdTimer = new OneShotTimer(context.executor(), this::endHold);
+        this.schedule = nodeSchedule.createEntry(context.executor(), this::writeIfDue);
         this.writer = new EpochLog(
                 context.store(), context.journal().getState(), context.environment(), context.executor(), this);
     }
@@ -160,6 +169,11 @@ public final class GroupCommit implements EpochLog.Source {
         open.chargedBytes += bytes;
     }
 
+    /** Takes note that the request {@code serial} awaits {@link #beginRequest}. */
+    public void announceRequest(long serial) {
+        queuedSerial = serial;
+    }
+
     /** Takes over the duty to answer {@code request}. The operations added until {@link #endRequest} belong to it. */
     public void beginRequest(PendingRequest<?> request, long serial) {
         if (open.requests.isEmpty()) {
@@ -201,9 +215,28 @@ public final class GroupCommit implements EpochLog.Source {
 
     /** Writes the open chunk if it is due and a slot is available. The first chunk after an idle interval is due at once. */
     public void writeIfDue() {
-        if (schedule.isDue() || open.chargedBytes >= settings.targetChunkBytes()) {
+        if (open.chargedBytes >= settings.targetChunkBytes() || (schedule.isDue() && !holdForQueuedRequests())) {
             writeIfSlotAvailable();
         }
+    }
+
+    /** A tick both reads requests and makes the chunk due, so those whose rows must be loaded would always miss it and wait a whole period. */
+    private boolean holdForQueuedRequests() {
+        if (openBatch.isEmpty()) {
+            return false;
+        }
+        awaitedSerial = awaitedSerial == 0 ? queuedSerial : awaitedSerial;
+        Duration maxHold = schedule.getLatency().dividedBy(HOLD_LATENCY_DIVISOR);
+        if (appliedSerial >= awaitedSerial || maxHold.isZero()) {
+            return false;
+        }
+        holdTimer.startIfIdle(maxHold);
+        return true;
+    }
+
+    private void endHold() {
+        awaitedSerial = appliedSerial;
+        writeIfSlotAvailable();
     }
 
     private void writeIfSlotAvailable() {
@@ -256,6 +289,8 @@ public final class GroupCommit implements EpochLog.Source {
     }
 
     private Group takeOpenGroup() {
+        holdTimer.cancel();
+        awaitedSerial = 0;
         stallTimer.cancel();
         Group group = open;
         open = new Group();
