@@ -1,6 +1,6 @@
 # Health from active probes
 
-The current rules are in [cluster.md](../docs/cluster.md#health).
+The current rules are in [cluster.md](../docs/cluster.md#health). [A later entry](wrong-failovers-and-size.md) changed the scheduling probe, and restored the trial for stopped appends.
 
 ## Problem
 

@@ -35,5 +35,5 @@ At 3b4faa7b, seed 776 of 1,000 failed `StallsAreBounded` with a call of 11.4 s. 
 At 4fd9993c, seed 637 failed in the same way with 14 s, after a move back 3 ms later.
 
 Both moves evidently had waited for the container to settle, and both calls opened a writer, which takes two attempts and did not fit in the 200 ms before the handoff.
-A move that has waited now lets the new owner serve for 1 s first. Refusing the target was not built: a suspect is known only to the controller, and in
-seed 637 there was no trial. Seeds 1 to 1,000 pass with the change. A new request that arrives just after a takeover can still return a container to a faulty node.
+A move that had waited then let the new owner serve for 1 s first, which only narrowed the race. The controller now marks a suspect, and a node that has returned from a store
+failure, in the same write that takes its containers or readmits it, and a move checks that mark inside its compare-and-set. The wait is gone. Seeds 1 to 700 pass, and 250 more of `LOG_PUT_FAILURE`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.epochstore.core.format.layout.RetentionPause;
 import io.epochstore.protocol.v1.peer.Assignment;
@@ -82,7 +83,7 @@ class CoordinatorTest {
                     null);
             Thread caller = Thread.startVirtualThread(move);
             while (caller.getState() != Thread.State.TIMED_WAITING && !move.isDone()) {
-                Thread.yield();
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
             }
 
             coordinator.updateAssignment(coordinator::getView, assignment -> {
