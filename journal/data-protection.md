@@ -1,0 +1,51 @@
+# Holds, undo and erasure
+
+**Problem.** In an operator's trial, a mistaken `--max-age` emptied segments in 20 s with no way back, nothing could preserve a segment, a deleted name survived
+`compact` and `collect` in a table chunk, and `gc status` showed zero while deleted bytes were stored. Nothing below was built twice, so the rejected options have reasons and no figures.
+
+## Holds
+
+| Option | Verdict |
+|---|---|
+| A pin, as the design of backups proposed | Pins keep chunks from the collector. The segment would still be truncated and lose its rows |
+| A flag in each segment row | Setting it for a prefix is not atomic, and omits future segments |
+| One record for the cluster, like the retention pause | Every client deletion would need a GET or a lease, and backups and repairs would have to learn a new object |
+| **A log operation and a table in each container** | The state machine orders it against every removal. Backups, restores and repairs carry it as rows |
+
+The price is that a prefix is set container by container. The client succeeds only after all have committed, and the listing compares them.
+
+- The rules are one cached row that only removals and creations load. Loading them with the counters would have let a damaged block of rules stop all appends.
+- A rule's row key is a number. A name, or its hash, could become a chunk's bound, and bounds go into permanent epoch records.
+- A request that changes nothing is logged too. Otherwise a delayed copy of an earlier release still has the current version, and ends a hold that was just confirmed (`UNSAFE_UNCHANGED_RULE_KEEPS_VERSION`).
+- A held segment whose limit has passed stays in the retention queue, and costs a cached lookup every 5 s. Rescheduling would have needed a second queue for the release.
+- Expiry of empty segments is a sweep of 4,000 rows a pass, only in containers that have such a rule. A queue would have needed a backfill whenever a rule is set.
+
+## Undo
+
+| Option | Verdict |
+|---|---|
+| Pin a version at each removal | A pin keeps everything that compaction replaces meanwhile: a day of ingest, for one deleted byte |
+| Undelete in place | Needs no copy, but breaks the guarantee that deletions and truncations are final, on which readers, repair and the verifier rely |
+| **Delay marking, and copy into a new segment** | The segment row gets a second, lower start offset. No extent or pack row changes |
+
+- **The end of a period is a log operation.** The first plan let the marker compare times and read the holds from the tables. Those lag the log by a checkpoint, so it could
+  have purged a segment after its hold was acknowledged (`MUTANT_GRACE_END_IGNORES_HOLD`).
+- **A shortened limit starts its period at the first truncation**, not at the change. Under a pause or a hold of over a day, the period would otherwise have ended before anything was removed.
+- A removal has the commit time of its log chunk, so the suspect intervals and clock checks of retention apply unchanged.
+- A consumer that truncates every second would grow its row without bound. Removals in the same sixteenth of a period are joined. Joining with the last entry whenever the list is full would never let that entry expire.
+- Compaction must move recoverable bytes. Otherwise one deleted segment keeps its packs for a day, and blocks every erasure in its container.
+- The copy of a prefix of a segment cannot simply drop the later entries of the event time index: a later append deletes the entries that it supersedes. They are moved to the copy's end instead.
+
+## Erasure
+
+Tracking the objects that hold a segment fails for packs, whose rows forget a released extent, and for a retry, which no longer finds the segment's id. The scrub therefore knows no segment: it removes
+every dead pack byte and every dead table row of the container. That makes it repeatable by any owner, and makes it cover segments that were deleted long ago. Its cost is that of the container, whatever is erased.
+
+- Deleting the name is not enough: its tombstone has the name as its key. Each level descends, and the deepest is rewritten in place.
+- The first version restarted at each renewal of the epoch. It was changed before it ran, since the simulation's epochs can be shorter than one rewrite. Progress now lasts as long as the request, and advances only after a merge is durable.
+- The pins to wait for are listed after the rewrite (`UNSAFE_PINS_LISTED_BEFORE_REWRITE`). Waiting until there is no pin would never end beside `backup create --follow`.
+- Under the pin of a repair or a promotion the scrub fails. Rewriting those objects would destroy what the pin exists to keep.
+- A request that a fenced owner sends later can still create an object. No protocol on a store without leases excludes that, so the manual states it.
+
+## Measurements
+
