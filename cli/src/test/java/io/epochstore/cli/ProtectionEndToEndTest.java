@@ -2,6 +2,7 @@ package io.epochstore.cli;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochstore.cli.RepairEndToEndTest.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,7 @@ import io.epochstore.client.RemovalClient;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentSelector;
+import io.epochstore.client.SegmentWriter;
 import io.epochstore.core.format.layout.KeyListing;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.localcluster.LocalNode;
@@ -56,6 +58,14 @@ class ProtectionEndToEndTest {
             SegmentInfo first = cluster.client().getSegmentInfo("trucks/0").join();
             assertThat(first.retention()).isEqualTo(RetentionPolicy.ofMaxSize(1000));
 
+            try (SegmentWriter writer = cluster.client()
+                    .openWriter(
+                            cluster.client().createSegment("trucks/old").join().segmentId())
+                    .join()) {
+                writer.append("old bytes".getBytes(UTF_8)).join();
+            }
+            runCommand(0, "segment", "delete", "trucks/old", server);
+
             cluster.getOwner(first.segmentId()).kill();
             assertThat(runCommand(0, "hold", "set", "case-1", "--prefix=trucks/", "--segment=misspelled", server))
                     .contains("'trucks/'. Existing segments: 1", "'misspelled'. Existing segments: 0");
@@ -72,6 +82,10 @@ class ProtectionEndToEndTest {
             processes.startNodes();
             runCommand(ExitCodes.CONFLICT, "segment", "delete", "trucks/0", server);
             assertThat(runCommand(0, "hold", "list", server)).contains("prefix 'trucks/'", "in force");
+
+            assertThat(runCommand(0, "segment", "recoverable", server)).contains("held");
+            assertThat(runCommand(0, "segment", "recover", "trucks/old", server))
+                    .contains("offsets 0 to 9");
 
             releaseInOneContainer(processes);
             runCommand(ExitCodes.CONFLICT, "hold", "list", server);

@@ -14,6 +14,7 @@ import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.ScrubContainerRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -209,8 +210,9 @@ public final class RemovalClient {
     }
 
     /** Returns the bytes that each of {@code containerIds} stores although no segment retains them. */
-    public List<MeasureRemovedBytesResponse> measureRemovedBytes(List<Integer> containerIds) {
-        List<MeasureRemovedBytesResponse> results = new ArrayList<>();
+    public Map<Integer, MeasureRemovedBytesResponse> measureRemovedBytes(List<Integer> containerIds) {
+        Map<Integer, MeasureRemovedBytesResponse> results = new TreeMap<>();
+        Iterator<Integer> answeredIds = containerIds.iterator();
         calls.runPipelined(
                 containerIds,
                 MAX_PENDING_CONTAINERS,
@@ -220,7 +222,7 @@ public final class RemovalClient {
                         MeasureRemovedBytesRequest.newBuilder()
                                 .setContainerId(containerId)
                                 .build()),
-                results::add);
+                response -> results.put(answeredIds.next(), response));
         return results;
     }
 

@@ -1,7 +1,5 @@
 package io.epochstore.cli.client;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;
@@ -10,9 +8,11 @@ import io.epochstore.client.ClusterStatus;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.protocol.v1.ContainerReport;
 import io.epochstore.protocol.v1.MeasureRemovedBytesResponse;
+import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.Route;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -115,14 +115,20 @@ public final class GcCommands {
                 .filter(route -> status.findContainerReport(route).isPresent())
                 .sorted(Comparator.comparingInt(Route::getContainerId))
                 .toList();
-        List<Backlog> backlogs = Streams.zip(
-                        routes.stream(),
-                        client
-                                .getRemovals()
-                                .measureRemovedBytes(Lists.transform(routes, Route::getContainerId))
-                                .stream(),
-                        (route, removed) -> Backlog.of(
-                                route, status.findContainerReport(route).orElseThrow(), removed))
+        Map<Integer, MeasureRemovedBytesResponse> measured = client.getRemovals()
+                .measureRemovedBytes(routes.stream()
+                        .filter(route -> status.nodeReports()
+                                        .getOrDefault(route.getNodeId(), NodeReport.getDefaultInstance())
+                                        .getFormatVersion()
+                                > 0)
+                        .map(Route::getContainerId)
+                        .toList());
+        List<Backlog> backlogs = routes.stream()
+                .map(route -> {
+                    ContainerReport report = status.findContainerReport(route).orElseThrow();
+                    return Backlog.of(
+                            route, report, measured.getOrDefault(route.getContainerId(), toRemovedBytes(report)));
+                })
                 .toList();
         return new Summary(
                 backlogs.stream().mapToLong(Backlog::garbageChunkCount).sum(),
@@ -134,6 +140,14 @@ public final class GcCommands {
                 backlogs.stream().mapToLong(Backlog::sumRemovedBytes).sum(),
                 status.topology().getContainerCount() - backlogs.size(),
                 backlogs);
+    }
+
+    /** During an upgrade, a node of format 6 or earlier has only the figures of its report. */
+    private static MeasureRemovedBytesResponse toRemovedBytes(ContainerReport report) {
+        return MeasureRemovedBytesResponse.newBuilder()
+                .setGarbageBytes(report.getGarbageBytes())
+                .setUnreferencedPackBytes(report.getUnreferencedPackBytes())
+                .build();
     }
 
     private static String formatSummary(Summary summary) {

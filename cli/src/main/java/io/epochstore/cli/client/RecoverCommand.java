@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,7 +41,10 @@ import picocli.CommandLine.Spec;
         description =
                 "Copy a deleted or truncated segment into a new one, within its grace period. Run it again after an interruption.")
 public final class RecoverCommand implements Runnable {
-    private static final int MAX_CONCURRENT_SEGMENTS = 64;
+    /** A small segment takes about 3 s, all of it in commits and checkpoints that concurrent recoveries share. */
+    private static final int MAX_CONCURRENT_SEGMENTS = 512;
+    /** The most that one recovery buffers: its reads, and one append. */
+    private static final int MAX_SEGMENT_BUFFER_BYTES = 32 << 20;
 
     @Spec
     private CommandSpec command;
@@ -79,6 +83,7 @@ public final class RecoverCommand implements Runnable {
     private ResultPrinter printer;
 
     private final LongAdder copiedBytes = new LongAdder();
+    private final Semaphore bufferBytes = new Semaphore(4 * MAX_SEGMENT_BUFFER_BYTES, /* fair= */ true);
 
     /** One recovery. {@code segmentId} is that of the new segment, or 0 in a dry run. */
     record Result(String sourceName, String name, long segmentId, long startOffset, long length) {}
@@ -164,8 +169,14 @@ public final class RecoverCommand implements Runnable {
                     source.startOffset(),
                     removedOnly ? source.getLastRemoval().endOffset() : source.length());
         }
-        SegmentInfo copy =
-                client.getRemovals().recoverSegment(source, getNewName(source), removedOnly, copiedBytes::add);
+        int sizeBytes = (int) Math.min(source.length() - source.startOffset(), MAX_SEGMENT_BUFFER_BYTES);
+        SegmentInfo copy;
+        bufferBytes.acquireUninterruptibly(sizeBytes);
+        try {
+            copy = client.getRemovals().recoverSegment(source, getNewName(source), removedOnly, copiedBytes::add);
+        } finally {
+            bufferBytes.release(sizeBytes);
+        }
         return new Result(source.name(), copy.name(), copy.segmentId(), copy.startOffset(), copy.length());
     }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.AttributeValue;
@@ -52,7 +53,7 @@ class ErasureTest {
                 cluster.await(first.deleteSegment(writer.segmentId()));
             }
             assertThat(findKeysWith(cluster, SECRET))
-                    .extracting(key -> key.split("/")[2])
+                    .extracting(key -> Splitter.on('/').splitToList(key).get(2))
                     .contains("log", "pack", "segment", "table");
 
             Container container = cluster.openContainer("b");

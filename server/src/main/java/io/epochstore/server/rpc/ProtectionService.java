@@ -46,6 +46,9 @@ public final class ProtectionService extends ProtectionServiceGrpc.ProtectionSer
     /** The heap size of a typical full page. */
     private static final int PAGE_BYTES = 512 * RemovalStore.MAX_PAGE_SIZE;
 
+    /** The heap size of one batch of commit times or attributes. */
+    private static final int METADATA_BYTES = 128 << 10;
+
     private final RequestRouter router;
 
     public ProtectionService(RequestRouter router) {
@@ -101,7 +104,7 @@ public final class ProtectionService extends ProtectionServiceGrpc.ProtectionSer
         ListCommitTimesResponse.Builder response = ListCommitTimesResponse.newBuilder();
         runQuery(
                 Routing.getContainerOfSegment(request.getSegmentId()),
-                PAGE_BYTES,
+                METADATA_BYTES,
                 removals -> removals.listCommitTimes(request.getSegmentId(), request.getOffset()),
                 times -> response.addAllCommitTimes(Lists.transform(times, RemovalMessages::toMessage))
                         .build(),
@@ -128,7 +131,7 @@ public final class ProtectionService extends ProtectionServiceGrpc.ProtectionSer
         ExportAttributesResponse.Builder response = ExportAttributesResponse.newBuilder();
         runQuery(
                 Routing.getContainerOfSegment(request.getSegmentId()),
-                PAGE_BYTES,
+                METADATA_BYTES,
                 removals -> removals.exportAttributes(
                         request.getSegmentId(),
                         request.getEndOffset(),

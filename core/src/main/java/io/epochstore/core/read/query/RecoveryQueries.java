@@ -105,11 +105,11 @@ public final class RecoveryQueries {
                 .toList());
     }
 
-    /** Reads only checkpointed bytes. A failed read is repeated on the latest snapshot, since they may have moved. */
+    /** Reads only checkpointed bytes. They may move, so a failed read is repeated on the latest snapshot. */
     public byte[] readBytes(long segmentId, long offset, int length) {
         Rejections.checkAtLeast("length", length, 1);
         Rejections.checkAtMost("length", length, RemovalStore.MAX_READ_BYTES);
-        return queries.readLinearizably(snapshot -> {
+        return queries.readImmutable(snapshot -> {
             long storedId = requireStoredBytes(snapshot, segmentId, offset).segmentId();
             long endOffset = offset + length;
             List<ExtentRow> extents = snapshot.tables()

@@ -141,6 +141,6 @@ public final class UsageQueries {
     }
 
     private <T> List<T> mapInParallel(List<SegmentRow> rows, Function<SegmentRow, T> measure) {
-        return Parallel.map(context.getScheduler(), "measure-usage", MAX_CONCURRENT_SCANS, rows, measure::apply);
+        return Parallel.map(context.getScheduler(), "measure-usage", MAX_CONCURRENT_SCANS, rows, measure);
     }
 }

@@ -40,6 +40,8 @@ final class ContainerRepair {
     private final ReportedKeys reportedKeys;
     private final Set<ChunkKey> observedDamage = new HashSet<>();
     private boolean hasCommitted;
+    /** Whether the previous attempt has ended the history without a commit, so that the container has no state to inspect. */
+    private boolean isDecisionUnfinished;
 
     ContainerRepair(
             ContextFactory contexts, Supplier<Fsck> checks, RepairOptions options, Consumer<RepairReport> onReport) {
@@ -106,11 +108,11 @@ final class ContainerRepair {
 
     private boolean tryDecide(RepairContext context, Decision decision) {
         int containerId = context.getContainerId();
-        var inspector = new ContainerInspector(context.getStore(), context.getEnvironment(), new BlockCache(0));
-        if (!inspector.runQuery(version -> DecisionApplier.hasEffect(decision, containerId, version.toSnapshot()))) {
+        if (!isDecisionUnfinished && !hasEffect(context, decision)) {
             return true;
         }
         Optional<RepairReport> report = tryRebuild(context);
+        isDecisionUnfinished = report.isEmpty();
         report.ifPresent(committed -> {
             onReport.accept(committed);
             checkState(
@@ -120,6 +122,12 @@ final class ContainerRepair {
                     containerId);
         });
         return report.isPresent();
+    }
+
+    private static boolean hasEffect(RepairContext context, Decision decision) {
+        return new ContainerInspector(context.getStore(), context.getEnvironment(), new BlockCache(0))
+                .runQuery(
+                        version -> DecisionApplier.hasEffect(decision, context.getContainerId(), version.toSnapshot()));
     }
 
     /** Returns whether the store now has bytes that an earlier repair has lacked. Writes nothing. */

@@ -119,6 +119,11 @@ final class RepairCluster {
         config = config.withCheckpoint(config.checkpoint().withInline(new InlineSettings(1000, 1, 3, 4)));
     }
 
+    /** Gives all later nodes a grace period. */
+    void setGracePeriod(Duration period) {
+        config = config.withGc(config.gc().withGracePeriod(period));
+    }
+
     /** Gives all later nodes a witness. Without one, a test shows what the store's own rules guarantee. */
     void useWitness() {
         witness = new SimulatedWitness();

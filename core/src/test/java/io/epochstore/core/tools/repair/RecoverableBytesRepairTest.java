@@ -1,0 +1,104 @@
+package io.epochstore.core.tools.repair;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.RemovalStore;
+import io.epochstore.core.format.layout.EpochKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Deletes each object of a history whose removals are all in their grace period. A repair must keep or report every removed byte. */
+class RecoverableBytesRepairTest {
+    private static final int STEP_COUNT = 80;
+
+    @ParameterizedTest
+    @MethodSource("io.epochstore.core.tools.repair.RepairSimulationTest#listSeeds")
+    void removedBytesStayRecoverable(long seed) {
+        List<String> keys = new ArrayList<>();
+        RepairCluster.runScenario(seed, cluster -> {
+            assertThat(runHistory(cluster, seed).getSegments())
+                    .anyMatch(segment -> segment.deleted || segment.startOffset > 0);
+            keys.addAll(cluster.getObjects().keySet());
+        });
+        keys.parallelStream()
+                .forEach(key -> assertThatCode(
+                                () -> RepairCluster.runScenario(seed, cluster -> repairAndCompare(cluster, seed, key)))
+                        .as("seed %s, loss of %s", seed, key)
+                        .doesNotThrowAnyException());
+    }
+
+    private static RandomHistory runHistory(RepairCluster cluster, long seed) {
+        if (seed % 2 == 1) {
+            cluster.useInlineExtents();
+        }
+        cluster.setGracePeriod(Duration.ofDays(1));
+        var history = new RandomHistory(cluster);
+        history.runSteps(STEP_COUNT);
+        cluster.await(history.getContainer().collectNow());
+        history.runSteps(STEP_COUNT / 4);
+        history.stopOwner();
+        return history;
+    }
+
+    private static void repairAndCompare(RepairCluster cluster, long seed, String key) {
+        RandomHistory history = runHistory(cluster, seed);
+        InjectedDamage damage = InjectedDamage.inject(cluster, key, InjectedDamage.Kind.DELETE);
+        List<RepairReport> reports = cluster.runRepair(
+                damage.key() instanceof EpochKey || damage.metadata() ? List.of(damage.key()) : List.of());
+        Container container = cluster.startServingNode().container();
+        cluster.await(container.compactNow());
+        cluster.await(container.collectNow());
+        assertThat(cluster.runFsck().problems()).isEmpty();
+
+        RemovalStore removals = container.getRemovals();
+        Map<Long, RemovalStore.Recoverable> listed = Maps.uniqueIndex(
+                cluster.await(removals.listRecoverable("", 0)).items(), RemovalStore.Recoverable::segmentId);
+        boolean isUncertain = reports.stream()
+                .anyMatch(report -> report.segmentsMayBeMissing()
+                        || !report.suspendedSegments().isEmpty());
+        for (ModelSegment segment : history.getSegments()) {
+            RemovalStore.Recoverable stored = listed.get(segment.segmentId);
+            if (!isUncertain && (segment.startOffset > 0 || (segment.deleted && !segment.content.isEmpty()))) {
+                assertThat(stored)
+                        .as("recoverable part of %s", segment.name)
+                        .isNotNull()
+                        .returns(0L, RemovalStore.Recoverable::startOffset);
+            }
+            if (stored != null) {
+                segment.resolvePendingAppend(stored.length());
+                compareBytes(cluster, removals, segment, stored, reports);
+            }
+        }
+    }
+
+    private static void compareBytes(
+            RepairCluster cluster,
+            RemovalStore removals,
+            ModelSegment segment,
+            RemovalStore.Recoverable stored,
+            List<RepairReport> reports) {
+        RangeSet<Long> readable = TreeRangeSet.create(List.of(Range.closedOpen(stored.startOffset(), stored.length())));
+        reports.stream()
+                .flatMap(report -> report.lostRanges().stream())
+                .filter(range -> range.segmentId() == segment.segmentId)
+                .forEach(range -> readable.remove(Range.closedOpen(range.startOffset(), range.endOffset())));
+        for (Range<Long> range : readable.asRanges()) {
+            int offset = range.lowerEndpoint().intValue();
+            int endOffset = range.upperEndpoint().intValue();
+            assertThat(cluster.await(removals.readRecoverable(segment.segmentId, offset, endOffset - offset)))
+                    .asString(UTF_8)
+                    .isEqualTo(segment.content.substring(offset, endOffset));
+        }
+    }
+}
