@@ -7,7 +7,7 @@ Each `bug-*.md` file describes one bug. The [known issues](../README.md#known-is
 
 | Area | Entries |
 |---|---|
-| Fencing and state | [Takeover and fencing](takeover-and-fencing.md), [container state](container-state.md), [delayed requests](delayed-requests.md), [commit times](commit-clock.md), [writer lifetime](writer-lifetime.md), [second claimant](second-claimant.md), [log quorum](log-quorum.md), [read confirmation](read-confirmation.md), [witness](witness.md), [histories](histories.md) |
+| Fencing and state | [Takeover and fencing](takeover-and-fencing.md), [container state](container-state.md), [delayed requests](delayed-requests.md), [commit times](commit-clock.md), [writer lifetime](writer-lifetime.md), [second claimant](second-claimant.md), [log quorum](log-quorum.md), [read confirmation](read-confirmation.md), [witness](witness.md), [fence leases and write sets](fence-leases-and-write-sets.md), [commit cycle](commit-cycle.md), [histories](histories.md) |
 | Shared resources | [Store scheduler](store-scheduler.md), [bucket placement](bucket-placement.md), [shared reads](shared-reads.md), [tenants](tenant-fairness.md), [the client](client-fairness.md) |
 | Years of history | [Table growth](table-growth.md), [retention queue](retention-queue.md), [audit and fsck](audit-and-fsck-at-scale.md), [compaction backlog](compaction-backlog.md) |
 | Damage and wrong stores | [Journal loss](journal-loss.md), [containment](damage-containment.md), [repair](repair.md), [repair by proof](repair-by-proof.md), [pins and backups](backup.md), [store identity](store-identity.md), [store checks](store-checks.md) |

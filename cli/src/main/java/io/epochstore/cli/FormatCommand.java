@@ -3,6 +3,7 @@ package io.epochstore.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.cli.config.BucketSafetyOption;
+import io.epochstore.cli.config.Quantities;
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.core.bucket.BucketEditor;
 import io.epochstore.core.format.layout.BucketRecord;
@@ -18,7 +19,6 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -28,6 +28,12 @@ import picocli.CommandLine.Spec;
 /** Writes the cluster record, and the first bucket record if there are log buckets. */
 @Command(name = "format", description = "Create a cluster in the store. Deletes nothing, and is safe to run again.")
 final class FormatCommand implements Runnable {
+    /** A container then fills a log chunk of about 1 MB in each cycle, so its PUTs cost about $5 a TB on S3 Standard. */
+    private static final long PEAK_BYTES_PER_CONTAINER_SECOND = 6_000_000;
+
+    /** Four for each node of a cluster of three. */
+    private static final int MIN_DERIVED_CONTAINER_COUNT = 12;
+
     @Spec
     private CommandSpec spec;
 
@@ -36,11 +42,17 @@ final class FormatCommand implements Runnable {
 
     @Option(
             names = "--containers",
-            showDefaultValue = Visibility.NEVER,
-            required = true,
             paramLabel = "N",
-            description = "The number of containers. It cannot change later.")
-    private int containerCount;
+            description = "The number of containers, instead of --throughput. It cannot change later.")
+    private @Nullable Integer requestedContainerCount;
+
+    @Option(
+            names = "--throughput",
+            paramLabel = "SIZE",
+            converter = Quantities.SizeConverter.class,
+            description =
+                    "The bytes a second that the cluster will ever ingest at its peak, such as 500MB, from which the number of containers is derived.")
+    private @Nullable Long peakBytesPerSecond;
 
     @Option(
             names = "--log-store",
@@ -59,11 +71,7 @@ final class FormatCommand implements Runnable {
 
     @Override
     public void run() {
-        if (containerCount < 1 || containerCount > Coordinator.MAX_CONTAINERS) {
-            throw new ParameterException(
-                    spec.commandLine(),
-                    "--containers must be between 1 and " + Coordinator.MAX_CONTAINERS + ", but is " + containerCount);
-        }
+        int containerCount = resolveContainerCount();
         List<StoreUri> uris = store.parseUris();
         List<StoreUri> logBuckets = logUris == null ? List.of() : StoreUri.parseList(logUris);
         checkArgument(
@@ -94,6 +102,25 @@ final class FormatCommand implements Runnable {
                             "%s cluster %s with %d containers%n",
                             formatted ? "Found existing" : "Created", cluster.clusterId(), cluster.containerCount());
         }
+    }
+
+    private int resolveContainerCount() {
+        if (peakBytesPerSecond != null && requestedContainerCount == null) {
+            return Math.clamp(
+                    Math.ceilDiv(peakBytesPerSecond, PEAK_BYTES_PER_CONTAINER_SECOND),
+                    MIN_DERIVED_CONTAINER_COUNT,
+                    Coordinator.MAX_CONTAINERS);
+        }
+        if (requestedContainerCount == null || peakBytesPerSecond != null) {
+            throw new ParameterException(spec.commandLine(), "Specify exactly one of --throughput and --containers");
+        }
+        if (requestedContainerCount < 1 || requestedContainerCount > Coordinator.MAX_CONTAINERS) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--containers must be between 1 and " + Coordinator.MAX_CONTAINERS + ", but is "
+                            + requestedContainerCount);
+        }
+        return requestedContainerCount;
     }
 
     private void addLogBuckets(BucketEditor editor, List<StoreUri> uris, Environment environment) {

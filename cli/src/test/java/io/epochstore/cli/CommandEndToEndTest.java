@@ -525,6 +525,28 @@ class CommandEndToEndTest {
                 .assertFailure(ExitCodes.INVALID_INPUT, "between 1 and 16384");
     }
 
+    @ParameterizedTest
+    @CsvSource({"1MB, 12", "400MB, 67", "1TB, 16384"})
+    void formatDerivesTheContainerCountFromTheThroughput(String throughput, int expectedCount) {
+        String storeUri = cluster.processes().getStoreUri().replace("?", "/" + throughput + "?");
+
+        assertThat(runMain(new byte[0], "format", "--throughput", throughput, "--store", storeUri)
+                        .getText())
+                .contains(" with " + expectedCount + " containers");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--if-absent, exactly one of",
+        "--throughput=1MB --containers=1, exactly one of",
+        "--throughput=0MB, not a positive integer"
+    })
+    void formatRefusesAnAmbiguousContainerCount(String options, String expectedMessage) {
+        String command = "format --store " + cluster.processes().getStoreUri() + " " + options;
+
+        runMain(new byte[0], command.split(" ", -1)).assertFailure(ExitCodes.INVALID_INPUT, expectedMessage);
+    }
+
     @Test
     void nodeRefusesBucketOfAnotherCluster() {
         List<String> buckets = Stream.of("/a0?", "/a1?", "/b0?", "/b1?")

@@ -60,8 +60,9 @@ public final class ContainerOptions {
             description = "Heap for cached table blocks.")
     private long blockCacheBytes = derived.blockCacheBytes();
 
-    // A fixed interval gives every container the same latency and request rate. It is off because the adaptive one
-    // has a lower 99th percentile for the same PUTs. Set it for another trade-off. See journal/commit-latency.md.
+    // A short fixed interval lowers the latency of appends. It is off because it costs more PUTs and CPU time, and does
+    // not bound
+    // the commit rate of a node with many containers. Set it where latency matters more. See journal/commit-cycle.md.
     @Option(
             names = "--commit-interval",
             paramLabel = "DURATION",

@@ -21,6 +21,7 @@ import io.epochstore.core.maintenance.retention.TruncationGate;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.LiveChunk;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -30,6 +31,7 @@ import java.util.function.BooleanSupplier;
  * compaction, the marker and the auditor mark chunks; and the collector deletes them.
  */
 final class BackgroundWork {
+    private final DamageMonitor damageMonitor;
     private final MaintenanceContext context;
     private final Compactor compactor;
     private final TruncationGate truncationGate;
@@ -41,6 +43,7 @@ final class BackgroundWork {
 
     BackgroundWork(NodeResources node, EpochContext epoch, MaintenanceHost host, BooleanSupplier retentionPaused) {
         this.context = new MaintenanceContext(host, epoch);
+        damageMonitor = new DamageMonitor(this.context);
         this.compactor = new Compactor(
                 context,
                 node.allocator(),
@@ -64,7 +67,7 @@ final class BackgroundWork {
         marker.start();
         collector.start();
         auditor.start();
-        new DamageMonitor(context).start();
+        damageMonitor.start();
     }
 
     void close() {
@@ -146,5 +149,10 @@ final class BackgroundWork {
 
     private long getAgeMillis(long timeMillis) {
         return Math.max(0, context.getTimeMillis() - timeMillis);
+    }
+
+    /** See {@link DamageMonitor#whenRecorded}. */
+    CompletableFuture<Void> whenDamageRecorded() {
+        return damageMonitor.whenRecorded();
     }
 }

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads the objects of the {@link DamageRegistry} again, and removes those that are readable or no longer referenced. It starts
@@ -31,6 +32,9 @@ import java.util.List;
  */
 final class DamageMonitor {
     private static final Duration INTERVAL = Duration.ofSeconds(2);
+
+    private static final Duration RECORD_POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int MAX_RECORD_POLL_COUNT = 20;
 
     /** Bounds the GETs that lasting damage costs in each interval. */
     private static final int MAX_FAILED_OBJECTS_PER_PASS = 4;
@@ -52,6 +56,17 @@ final class DamageMonitor {
 
     void start() {
         new MaintenanceLoop("damage-monitor", context).start(this::runPass);
+    }
+
+    /** Completes when the next owner will know the damage, or after 1 s, since a publication may need a damaged table. Thread-safe. */
+    CompletableFuture<Void> whenRecorded() {
+        return recorder.isCurrent()
+                ? CompletableFuture.completedFuture(null)
+                : context.getScheduler().forkAction("await-damage-record", () -> {
+                    for (int pollCount = 0; pollCount < MAX_RECORD_POLL_COUNT && !recorder.isCurrent(); pollCount++) {
+                        context.getScheduler().sleep(RECORD_POLL_INTERVAL);
+                    }
+                });
     }
 
     private Duration runPass() {

@@ -6,16 +6,21 @@ import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.KnownDamageRow;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.write.checkpoint.Urgency;
+import io.epochstore.runtime.Futures;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Keeps the tables' copy of the damage registry current, for the next owner. Confined to the damage monitor's task. */
 final class DamageRecorder {
     private final MaintenanceContext context;
     private Map<ChunkKey, KnownDamageRow> storedRows = new LinkedHashMap<>();
     private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+
+    private volatile Set<String> publishedKeys = Set.of();
 
     DamageRecorder(MaintenanceContext context) {
         this.context = context;
@@ -26,6 +31,7 @@ final class DamageRecorder {
         List<KnownDamageRow> rows = context.host()
                 .readDurable(version -> version.metadata().scanKnownDamage().toList());
         rows.forEach(row -> storedRows.put(row.key(), row));
+        recordPublished(storedRows.keySet());
         return rows;
     }
 
@@ -54,6 +60,18 @@ final class DamageRecorder {
                     .filter(row -> !row.equals(previous.get(row.key())))
                     .forEach(transaction.rows()::putKnownDamage);
         });
+        Futures.addCallback(lastWrite, _ -> recordPublished(current.keySet()), _ -> {});
+    }
+
+    private void recordPublished(Set<ChunkKey> keys) {
+        publishedKeys = keys.stream().map(ChunkKey::format).collect(Collectors.toSet());
+    }
+
+    /** Returns whether the tables have all damage that they can hold. Thread-safe. */
+    boolean isCurrent() {
+        return context.damage().getDamage().objects().stream()
+                .flatMap(object -> ChunkKey.parse(object.key()).stream())
+                .allMatch(key -> !isRecordable(key) || publishedKeys.contains(key.format()));
     }
 
     /**

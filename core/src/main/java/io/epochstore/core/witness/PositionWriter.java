@@ -67,6 +67,7 @@ final class PositionWriter {
     private boolean resetPending;
     private boolean fallbackLogged;
     private long sessionCount;
+    private long batchStartNanos;
     private long batchCount;
     private long fallbackCount;
     private long commitCount;
@@ -78,6 +79,7 @@ final class PositionWriter {
         scheduler = environment.scheduler();
         tickExecutor = scheduler.newSerialExecutor();
         outage = new OutageDetector(environment.clock());
+        batchStartNanos = environment.clock().nanoTime();
     }
 
     void start() {
@@ -144,7 +146,8 @@ final class PositionWriter {
     private void scheduleWrite(OwnedPosition owned) {
         if (owned.needsWrites() && unwritten.add(owned) && !writing) {
             writing = true;
-            scheduler.start("witness-write", this::writeBatches);
+            // The commits whose PUTs the loop has just completed are ahead in its queue, and so join the first batch.
+            tickExecutor.execute(() -> scheduler.start("witness-write", this::writeBatches));
         }
     }
 
@@ -173,16 +176,18 @@ final class PositionWriter {
     }
 
     private void writeBatches() {
-        for (List<Write> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
-            long startNanos = environment.clock().nanoTime();
+        for (List<Write> batch = awaitBatch(); !batch.isEmpty(); batch = awaitBatch()) {
             endBatch(batch, tryWriteBatch(batch));
-            long remainingNanos = startNanos
-                    + getBatchInterval().toNanos()
-                    - environment.clock().nanoTime();
-            if (remainingNanos > 0) {
-                scheduler.sleep(Duration.ofNanos(remainingNanos));
-            }
         }
+    }
+
+    /** Sleeps only if a batch would start too early, since most tasks end after their first. */
+    private List<Write> awaitBatch() {
+        Duration delay = computeBatchDelay();
+        if (delay.isPositive()) {
+            scheduler.sleep(delay);
+        }
+        return takeBatch();
     }
 
     private synchronized List<Write> takeBatch() {
@@ -205,6 +210,7 @@ final class PositionWriter {
         batch.forEach(write -> unwritten.remove(write.owned()));
         writing = !batch.isEmpty();
         if (writing) {
+            batchStartNanos = environment.clock().nanoTime();
             outage.beginBatch();
         } else {
             outage.clearFailure();
@@ -303,8 +309,12 @@ final class PositionWriter {
         });
     }
 
-    private synchronized Duration getBatchInterval() {
-        return Comparators.max(store.getWriteInterval(), outage.hasFailed() ? RETRY_DELAY : Duration.ZERO);
+    private synchronized Duration computeBatchDelay() {
+        if (unwritten.isEmpty()) {
+            return Duration.ZERO;
+        }
+        return Comparators.max(store.getWriteInterval(), outage.hasFailed() ? RETRY_DELAY : Duration.ZERO)
+                .minusNanos(environment.clock().nanoTime() - batchStartNanos);
     }
 
     /** Runs {@code action} with the lock, and then the completions that it has added without the lock. */

@@ -97,6 +97,13 @@ class FenceLeaseTest {
             Container owner = cluster.openContainer("owner");
             Writer writer = cluster.createSegment(owner, "a");
             cluster.useWitness();
+            CompletableFuture<Void> fenceRelease = cluster.holdCreates("next", "/fence/");
+            Container next = cluster.createContainer("next", TestCluster.CONTAINER_ID);
+            CompletableFuture<?> opened = next.open(TakeoverHint.NONE);
+            cluster.sleepMillis(1000);
+            // A new lease starts just before the fence.
+            cluster.createSegment(owner, "b");
+            fenceRelease.complete(null);
             // The owner's probes find no fence while their responses are late, so its last lease runs in full.
             cluster.store.setFaultInjector(request -> {
                 if (isFenceRead(request) && !cluster.findKeys("/E1/fence/").isEmpty()) {
@@ -104,10 +111,8 @@ class FenceLeaseTest {
                 }
                 return request.key().contains("/log/") ? new StoreFault.OverwriteObject() : new StoreFault.None();
             });
-            Container next = cluster.createContainer("next", TestCluster.CONTAINER_ID);
 
-            int acknowledgedCount = appendDuring(cluster, owner, writer, next.open(TakeoverHint.NONE))
-                    .size();
+            int acknowledgedCount = appendDuring(cluster, owner, writer, opened).size();
 
             assertThat(acknowledgedCount).isPositive();
             assertThat(cluster.readAll(next, writer)).startsWith("x".repeat(acknowledgedCount));

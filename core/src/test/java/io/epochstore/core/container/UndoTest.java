@@ -19,6 +19,8 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.simulation.SimulatedBuckets;
+import io.epochstore.core.write.commit.CommitPolicy;
+import io.epochstore.core.write.commit.CommitSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -192,7 +194,9 @@ class UndoTest {
 
     @Test
     void listingAndUsageHavePagesAndRespectTheScope() {
-        runScenario(CONFIG, 1, cluster -> {
+        // The 4,400 sequential commits must end within the grace period.
+        CommitSettings commit = CommitSettings.DEFAULT.withPolicy(CommitPolicy.ofFixedInterval(Duration.ofMillis(100)));
+        runScenario(CONFIG.withCommit(commit), 1, cluster -> {
             Container container = cluster.openContainer("a");
             for (int index = 0; index < 1100; index++) {
                 long segmentId = createWithText(cluster, container, "fleet/" + index % 2 + "/" + index)

@@ -21,6 +21,9 @@ final class HedgePolicy {
     /** The delay of an urgent request before any latency is known. */
     private static final long INITIAL_DELAY_NANOS = 250_000_000;
 
+    /** The minimum delay of a log PUT. A commit waits for the slowest of three, which on S3 Express take about 7 ms each. */
+    private static final long MIN_LOG_PUT_DELAY_NANOS = 20_000_000;
+
     /** The cost of a request besides its content, so that a budget also bounds the number of small copies. */
     private static final long REQUEST_COST_BYTES = 128 << 10;
 
@@ -66,7 +69,7 @@ final class HedgePolicy {
     private long getMeasuredDelayNanos(Request<?> request) {
         MovingMedian latency = getLatency(request);
         long delayNanos = Math.max(
-                getBudget(request).minDelayNanos,
+                request.isLogPut() ? MIN_LOG_PUT_DELAY_NANOS : getBudget(request).minDelayNanos,
                 latency.isEmpty() ? INITIAL_DELAY_NANOS : MEDIAN_MULTIPLE * latency.getMedian());
         // Few requests are already late, and they decide the tail latency.
         return request.inFlightCount > 1 || request.transientFailureCount > 0 ? delayNanos / 2 : delayNanos;

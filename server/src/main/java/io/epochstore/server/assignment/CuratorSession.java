@@ -10,11 +10,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.Stat;
@@ -100,24 +100,19 @@ public final class CuratorSession implements ZooKeeperSession {
         curator.create().compressed().creatingParentsIfNeeded().withMode(mode).forPath(path, data.toByteArray());
     }
 
+    /** Bypasses Curator, whose builders and compressor cost more than the request, since every commit waits for this. */
     @Override
     public void setData(List<Update> updates) throws Exception {
-        List<CuratorOp> operations = new ArrayList<>();
+        List<Op> operations = new ArrayList<>();
         for (Update update : updates) {
             ByteString data = update.data();
             operations.add(
                     data == null
-                            ? curator.transactionOp()
-                                    .check()
-                                    .withVersion(update.expectedVersion())
-                                    .forPath(update.path())
-                            : curator.transactionOp()
-                                    .setData()
-                                    .compressed()
-                                    .withVersion(update.expectedVersion())
-                                    .forPath(update.path(), data.toByteArray()));
+                            ? Op.check(update.path(), update.expectedVersion())
+                            : Op.setData(
+                                    update.path(), ZnodeGzip.encode(data.toByteArray()), update.expectedVersion()));
         }
-        curator.transaction().forOperations(operations);
+        curator.getZookeeperClient().getZooKeeper().multi(operations);
     }
 
     @Override

@@ -61,6 +61,11 @@ public final class FenceLease {
 
     /** Returns the duration for a new epoch. A longer lease saves GETs, and delays the takeover after a crash. */
     public static Duration chooseDuration(BucketDirectory buckets) {
+        return isLogFast(buckets) ? FAST_LOG_DURATION : MAX_DURATION;
+    }
+
+    /** Returns whether the recent GETs of most log buckets were fast. Unlike a log PUT, they have no large body. Thread-safe. */
+    public static boolean isLogFast(BucketDirectory buckets) {
         List<Integer> logBuckets = buckets.getRecord().listActive(BucketRecord.Role.LOG);
         List<Integer> candidates =
                 logBuckets.isEmpty() ? buckets.getRecord().listActive(BucketRecord.Role.CHUNK) : logBuckets;
@@ -68,7 +73,7 @@ public final class FenceLease {
                 .flatMap(bucket -> buckets.findMedianReadLatency(bucket).stream())
                 .filter(latency -> latency.compareTo(MAX_FAST_READ_LATENCY) <= 0)
                 .count();
-        return fastCount >= LogQuorum.computeMajority(candidates.size()) ? FAST_LOG_DURATION : MAX_DURATION;
+        return fastCount >= LogQuorum.computeMajority(candidates.size());
     }
 
     /** Starts a probe beside a PUT if less than a third of the lease remains, and returns its result. One runs at a time. */

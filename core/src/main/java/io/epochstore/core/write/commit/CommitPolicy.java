@@ -8,9 +8,9 @@ import java.time.Duration;
  * The request budget of the log, which trades acknowledgement latency for PUTs. {@link CommitSchedule} applies it.
  *
  * @param minInterval the shortest period of a container's log chunks, unless they are full; with 0, none waits
- * @param baseInterval the period of a lightly loaded container, unless its log is fast or its node has many of them
- * @param maxInterval the longest period, which takes precedence over {@code nodeCommitsPerSecond}
- * @param bytesPerCommit the payload size for which a container writes one additional log chunk
+ * @param baseInterval the node's cycle, unless it has many active containers
+ * @param maxInterval the longest cycle, which takes precedence over {@code nodeCommitsPerSecond}
+ * @param bytesPerCommit the payload size of a log chunk above which its container writes twice as often
  * @param nodeCommitsPerSecond the limit on a node's log chunks to a slow log, besides those of {@code bytesPerCommit}
  */
 public record CommitPolicy(
@@ -20,15 +20,10 @@ public record CommitPolicy(
         int bytesPerCommit,
         int nodeCommitsPerSecond) {
     public static final CommitPolicy ADAPTIVE =
-            new CommitPolicy(Duration.ofMillis(20), Duration.ofMillis(130), Duration.ofMillis(320), 2_000_000, 200);
+            new CommitPolicy(Duration.ofMillis(20), Duration.ofMillis(160), Duration.ofMillis(1280), 2_500_000, 200);
 
-    /** The commit latency from which the base interval applies in full. Even small PUTs to S3 Standard take this long. */
-    static final Duration SLOW_LOG_LATENCY = Duration.ofMillis(35);
-
-    /** The commit latency up to which the minimum interval applies, as on S3 Express with one of three zones down. */
-    private static final Duration FAST_LOG_LATENCY = Duration.ofMillis(20);
-
-    private static final double NANOS_PER_SECOND = 1e9;
+    /** The highest commit latency of a fast log. S3 Express takes about 15 ms, and even a small PUT to S3 Standard 30. */
+    static final Duration FAST_LOG_LATENCY = Duration.ofMillis(24);
 
     public CommitPolicy {
         checkArgument(
@@ -50,23 +45,27 @@ public record CommitPolicy(
         return new CommitPolicy(interval, interval, interval, Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 
+    /** Returns the period in which a node writes one log chunk for each of its active containers. */
+    long computeCycleNanos(int activeContainerCount) {
+        return Math.clamp(
+                Duration.ofSeconds(activeContainerCount).toNanos() / nodeCommitsPerSecond,
+                baseInterval.toNanos(),
+                maxInterval.toNanos());
+    }
+
     /**
-     * Returns the period of a container's log chunks. It has one chunk for each interval and one for each
-     * {@code bytesPerCommit}, so additional PUTs go where they shorten the wait of the most bytes.
+     * Returns the number of a container's log chunks in a cycle. It is a power of two, so that containers share their ticks.
      *
-     * <p>The interval grows with the number of active containers, to bound the node's request cost. It shrinks for a fast
-     * log, which is of no use if appends wait much longer for their PUT to start than for it to finish.
+     * <p>Additional PUTs go where they shorten the wait of the most bytes, and to a fast log, which is of no use if appends wait
+     * much longer for their PUT to start than for it to finish.
      */
-    long computePeriodNanos(double bytesPerNano, long latencyNanos, int activeContainerCount) {
-        double slowness = Math.clamp(
-                (double) (latencyNanos - FAST_LOG_LATENCY.toNanos())
-                        / SLOW_LOG_LATENCY.minus(FAST_LOG_LATENCY).toNanos(),
-                0,
-                1);
-        double baseNanos = (double) baseInterval.toNanos();
-        double intervalNanos = minInterval.toNanos() + slowness * (baseNanos - minInterval.toNanos());
-        double costFactor = Math.max(1, activeContainerCount * NANOS_PER_SECOND / (nodeCommitsPerSecond * baseNanos));
-        double commitsPerNano = 1 / (intervalNanos * costFactor) + bytesPerNano / bytesPerCommit;
-        return Math.clamp((long) (1 / commitsPerNano), minInterval.toNanos(), maxInterval.toNanos());
+    long computeCommitsPerCycle(long cycleNanos, double bytesPerNano, long latencyNanos) {
+        long minNanos = minInterval.toNanos();
+        long count =
+                latencyNanos <= FAST_LOG_LATENCY.toNanos() ? Long.highestOneBit(baseInterval.toNanos() / minNanos) : 1;
+        while (bytesPerNano * cycleNanos / count > bytesPerCommit && cycleNanos / count >= 2 * minNanos) {
+            count *= 2;
+        }
+        return count;
     }
 }

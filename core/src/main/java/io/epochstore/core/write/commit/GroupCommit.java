@@ -7,6 +7,7 @@ import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.EpochLog;
+import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.core.format.log.LogBatch;
 import io.epochstore.core.format.log.LogChunk;
 import io.epochstore.core.format.log.LogOperation;
@@ -114,7 +115,7 @@ public final class GroupCommit implements EpochLog.Source {
         return committedOffset;
     }
 
-    /** Returns whether an applied operation is uncommitted. Thread-safe. */
+    /** Returns whether a log chunk is due or in flight. Thread-safe. */
     public boolean isCommitPending() {
         return commitPending;
     }
@@ -183,8 +184,13 @@ public final class GroupCommit implements EpochLog.Source {
         appliedSerial = serial;
     }
 
+    /** A chunk that waits for its tick is not pending, since a long cycle is no sign of congestion. */
+    private void updateCommitPending() {
+        commitPending = !inFlight.isEmpty() || (hasOpenChunk() && schedule.isDue());
+    }
+
     public void endRequest() {
-        commitPending = hasOpenChunk() || !inFlight.isEmpty();
+        updateCommitPending();
         if (openBatch.isEmpty()) {
             replyAfterConfirmation(open.requests.removeLast());
         } else if (open.chargedBytes >= settings.targetChunkBytes()) {
@@ -246,6 +252,7 @@ public final class GroupCommit implements EpochLog.Source {
         if (!openBatch.isEmpty()) {
             stallTimer.startIfIdle(STALL_DELAY);
         }
+        updateCommitPending();
     }
 
     private void detachOpenPayloads() {
@@ -268,7 +275,8 @@ public final class GroupCommit implements EpochLog.Source {
             return null;
         }
         confirmer.recordIssuedSlot(slot.offset());
-        schedule.recordWrite(open.payloadBytes);
+        schedule.recordWrite(
+                open.payloadBytes, FenceLease.isLogFast(context.store().buckets()));
         open.writeNanos = context.environment().clock().nanoTime();
         LogChunk chunk = openBatch.assembleChunk(
                 context.store().clusterId(), slot, committedOffset, commitTimeMillis.getAsLong(), context.allocator());
@@ -331,7 +339,7 @@ public final class GroupCommit implements EpochLog.Source {
         long requestBytes = Charges.computeReleasedAtCommit(content.header());
         var chunk = new LiveChunk(content, group.chargedBytes - requestBytes, commitClock.recordCommit());
         committedOffset = writer.getCommittedOffset();
-        commitPending = hasOpenChunk() || !inFlight.isEmpty();
+        updateCommitPending();
         state.appendChunk(chunk);
         confirmer.recordCommittedSlot(content.header().key().offset());
         account.releaseAtCommit(requestBytes);

@@ -15,17 +15,21 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitScheduleTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "light container,      1,     1,  70, 120",
-        "average container,    8,  5900,  70, 100",
-        "hot container,        1, 99000, 200,  20",
-        "fast log,             8,  5900,  10,  20",
-        "degraded fast log,   11,  5900,  19,  20",
-        "many containers,     64,   400,  45, 320",
-        "maximum interval,   200,     1,  70, 320"
+        "light container,      1,     1,  70,  160",
+        "average container,    8,  5900,  70,  160",
+        "small PUTs,           8,    10,  30,  160",
+        "busy container,       1, 20000, 100,   80",
+        "hot container,        1, 99000, 200,   20",
+        "fast log,             8,  5900,  10,   20",
+        "degraded fast log,   11,  5900,  19,   20",
+        "many containers,     64,   400,  45,  320",
+        "very many,          200,     1,  70, 1000",
+        "maximum interval,   400,     1,  70, 1280"
     })
     void periodFollowsLoadAndLatency(
             String name, int containerCount, int bytesPerMilli, int latencyMillis, double expectedPeriodMillis) {
@@ -44,6 +48,15 @@ class CommitScheduleTest {
     }
 
     @Test
+    void logWithFastReadsIsFastAlthoughItsLargeChunksAreSlow() {
+        runNode(CommitPolicy.ADAPTIVE, node -> {
+            node.hasFastReads = true;
+
+            assertThat(node.measurePeriodMillis(8, 5900, 50)).isCloseTo(20, withinPercentage(3));
+        });
+    }
+
+    @Test
     void containersShareTicks() {
         runNode(CommitPolicy.ADAPTIVE, node -> {
             node.measurePeriodMillis(30, 1000, 70);
@@ -51,7 +64,50 @@ class CommitScheduleTest {
 
             assertThat(node.tickCount)
                     .isLessThanOrEqualTo(
-                            elapsedNanos / CommitPolicy.ADAPTIVE.minInterval().toNanos());
+                            elapsedNanos / CommitPolicy.ADAPTIVE.baseInterval().toNanos() + 5);
+        });
+    }
+
+    /** Most of these containers are idle at any time, and an idle one writes at once. */
+    @ParameterizedTest
+    @ValueSource(ints = {50, 300, 1000, 3000})
+    void lightContainersStayWithinTheCommitRateOfTheNode(int meanRequestIntervalMillis) {
+        runNode(CommitPolicy.ADAPTIVE, node -> {
+            List<TestContainer> containers = IntStream.range(0, 256)
+                    .mapToObj(_ -> new TestContainer(node, 0, 35))
+                    .toList();
+            for (int millis = 0; millis < 60_000; millis += 10) {
+                for (TestContainer container : containers) {
+                    container.writeCount = millis <= 30_000 ? 0 : container.writeCount;
+                    if (node.environment.random().nextInt(meanRequestIntervalMillis) < 10) {
+                        container.submitRequest();
+                    }
+                }
+                node.sleep(Duration.ofMillis(10));
+            }
+
+            assertThat(containers.stream()
+                                    .mapToInt(container -> container.writeCount)
+                                    .sum()
+                            / 30.0)
+                    .isBetween(70.0, 1.03 * CommitPolicy.ADAPTIVE.nodeCommitsPerSecond());
+        });
+    }
+
+    @Test
+    void briefOutageKeepsAFastLogFast() {
+        runNode(CommitPolicy.ADAPTIVE, node -> {
+            var container = new TestContainer(node, 1, 12);
+            container.submitRequest();
+            node.sleep(Duration.ofSeconds(2));
+
+            container.executor.execute(() -> IntStream.range(0, 10)
+                    .forEach(_ ->
+                            container.entry.recordLatency(Duration.ofMillis(300).toNanos())));
+            container.writeCount = 0;
+            node.sleep(Duration.ofSeconds(1));
+
+            assertThat(container.writeCount).isBetween(49, 51);
         });
     }
 
@@ -110,6 +166,7 @@ class CommitScheduleTest {
         final List<Runnable> unreadInput = new ArrayList<>();
         long tickCount;
         boolean readsOnArrival = true;
+        boolean hasFastReads;
 
         TestNode(CommitPolicy policy, Environment environment) {
             this.environment = environment;
@@ -133,7 +190,7 @@ class CommitScheduleTest {
 
         /** Starts the containers a millisecond apart, and returns their mean period once it is steady. */
         double measurePeriodMillis(int containerCount, int bytesPerMilli, int latencyMillis) {
-            Duration duration = Duration.ofSeconds(20);
+            Duration duration = Duration.ofSeconds(64);
             List<TestContainer> containers = IntStream.range(0, containerCount)
                     .mapToObj(_ -> new TestContainer(this, bytesPerMilli, latencyMillis))
                     .toList();
@@ -187,8 +244,10 @@ class CommitScheduleTest {
             if (entry.isDue() && (hasRequest || bytesPerMilli > 0)) {
                 long nowNanos = node.environment.clock().nanoTime();
                 entry.recordLatency(latency.toNanos());
-                entry.recordWrite(bytesPerMilli
-                        * Duration.ofNanos(nowNanos - lastWriteNanos).toMillis());
+                entry.recordWrite(
+                        bytesPerMilli
+                                * Duration.ofNanos(nowNanos - lastWriteNanos).toMillis(),
+                        node.hasFastReads);
                 lastWriteNanos = nowNanos;
                 hasRequest = false;
                 writeCount++;

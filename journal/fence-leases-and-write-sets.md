@@ -1,0 +1,64 @@
+# Fence leases and write sets
+
+## Problem
+
+Each commit read two fences after its PUT. That added a round trip (the p50 of `fleet-slice` rose from 132 to 171 ms) and 3,700 GETs a GB. With one of three log
+buckets down, each commit also waited for a journal record on S3 Standard, so `zonal-log` had a p50 of 85 ms and a steady p99 of 258.
+[docs/takeover.md](../docs/takeover.md#fence-leases) has the rules. `model/commit.pml` was written before the code.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What backs a lease if a clock stops | The witness. A lease is valid in one *session*, which ends at any failure, conflict or reconnection, and by two clocks | The `Date` of the PUT's response. It needs a store that dates a PUT at its completion, and covers only pauses above 2 s, which also end the session |
+| May a confirmed revocation replace the contender's wait | No. It costs about 0.5 s in each crash | Lost seals and a cloned or restored ZooKeeper would then suffice for a loss |
+| Where the duration is | In the epoch record, so epochs of older formats cause no wait | A constant. A fast log needs a short one to keep its crash stall, and S3 Standard a long one to save GETs |
+| May a lease answer reads, which would save 700 GETs a GB in the benchmark | No. Reads have no seal behind them, so a stopped clock and a missed revocation would give a stale answer on an intact store | |
+| A member of a set of two is down at the takeover | Continue if the witness has the log's end, and otherwise wait | Always wait, as designed; see below |
+| When a bucket is excluded | Two copies that are 250 ms late | 50 ms. By the emulator's profile, a fifth of the third copies on S3 Standard are that late |
+
+## Fault matrix
+
+`model/fault-matrix` checks all 512 sets of nine faults for one and three log buckets, with serial probes and with the new rules. Both variants have the witness.
+
+| Fault | Meaning |
+|---|---|
+| Clock | Neither clock of the owner advances |
+| Bucket | One log bucket loses any objects; an only log bucket loses its fence |
+| Seals, Content | Seals are lost or replaced; a seal replaces a stored slot |
+| Journal fence, Last record | That object is lost |
+| Outage | The owner's requests to the witness fail, or the witness is emptied |
+| Rewind | The witness loses the last slot, but at most one journal record |
+| No revocation | The contender does not reach the owner's witness, and the owner notices nothing: a repair, a failed write, a cloned ensemble |
+
+With serial probes, 84 sets lose a slot on one bucket and 238 on three. No set became safe. The supersets of these became unsafe, 72 and 73 sets:
+
+| Log buckets | Faults | Cause |
+|---|---|---|
+| 1, 3 | Clock, Seals, No revocation | Lease |
+| 1, 3 | Clock, Content, No revocation | Lease |
+| 3 | Clock, Bucket, Seals, Outage | Lease |
+| 3 | Clock, Seals, Journal fence, Outage or Rewind | Lease |
+| 3 | Content, Last record, No revocation | Write set: the contender takes the set for full, and reads another majority than it has fenced |
+| 3 | Bucket, Rewind | Write set. It also needs the third bucket to be late, and the other member to be down at the takeover, which the model does not count as faults |
+
+Each needs a fault of the store's objects and one of ZooKeeper. These changes are outside the model:
+
+| Faults | Before | Now |
+|---|---|---|
+| An import, which creates no seal, beside a running owner whose clocks stop for over 0.55 s without a broken connection | Safe | That owner commits once more; the next takeover reports it |
+| Crash in a set of two; a member is down, and ZooKeeper is emptied or refuses the revocation | Opens | Waits for the member, or for `bucket replace` |
+| A set of two; a member silently loses the last slots, and a read-only tool runs before the takeover | Reads them | Omits them, as with one log copy |
+
+## Wrong guesses
+
+- **A contender needs to wait only in the first two buckets.** Spin found in 22,000 states that it can read and seal in the third, whose lease is still valid. Each bucket now has its own wait.
+- **Waiting for both members is a rare cost.** The simulation moves an outage from one bucket to another at once, and 18 of 300 seeds stalled. One zone that fails gradually does the same: its node
+  excludes another zone's bucket, and then dies with its own. The witness now decides that case, so a set of two commits only within the session that proposed it.
+- **The first revocation suffices for that.** The matrix showed Bucket, Journal fence and Outage: ZooKeeper is emptied after it, and the owner proposes the set again. The contender now revokes again after the journal's seal.
+- **The matrix was complete.** Its ninth fault first had no effect, because the set of faults was a byte.
+- **A read-only recovery should fail if one member has the last slot.** `fsck` then reported the state after an ordinary crash as corrupt.
+- **An unhealthy bucket is late.** It counts as slow for 15 s after an outage, and the set changed every second meanwhile.
+- **The wait is free for other takeovers.** It held their admission, and seed 31 exceeded 3 s with three containers on a small budget.
+- **`OutageRecoveryTest` showed a regression.** Of 60 seeds, 11 exceeded its bound both before and after. In two traces, the write rate of one node stayed near 50 a second while another had 150 to 200.
+  A turn of their own for the PUTs of takeovers did not remove that tail (2 of 24 seeds), and was dropped.
