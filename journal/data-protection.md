@@ -49,3 +49,21 @@ every dead pack byte and every dead table row of the container. That makes it re
 
 ## Measurements
 
+Single runs of the commands against two nodes and 8 containers on emulated S3 Standard, on a few cores of a loaded machine. Each includes 2 to 3 s of JVM start.
+
+| Command | Seconds |
+|---|---|
+| `segment append` of 1 GB, and `recover` of it | 11.1 and 24.5 |
+| The same with reads that confirm no ownership | 9.4 and 14.9 |
+| `recover --prefix` of 2,000 segments of 2 KB: 64 at a time, and 512 | 96.6 and 26.8 |
+| `erase` of two segments of 1 GB; of 4,000 small ones in all containers | 5.1; 7.3 |
+| `hold set --prefix`; `segment usage` of 2,000 segments; `gc status` | 3.3; 3.1; 2.8 |
+
+**The unconfirmed reads were reverted.** Bytes at an offset never change, so the confirmation seemed needless. Seed 379 of the container simulation then failed `FencedEpochsHaveNoEffect`,
+and such an owner could also return bytes whose erasure has begun. Recovery is thus about half as fast as an append; more or larger reads in flight are untried.
+A small segment costs about a dozen serial commits and checkpoints. Erasure is not measured on a large container, where the audit's listing should dominate.
+
+## What the tests found
+
+`RepairSimulationTest` was run once with a grace period of 40 s. Its checker does not expect lost ranges below a start offset, so `RecoverableBytesRepairTest` covers those.
+That run also showed that `repair adopt` failed with "is reserved" whenever it had to repeat its own attempt. It now continues; no test in the tree covers that.

@@ -109,7 +109,7 @@ public final class RecoveryQueries {
     public byte[] readBytes(long segmentId, long offset, int length) {
         Rejections.checkAtLeast("length", length, 1);
         Rejections.checkAtMost("length", length, RemovalStore.MAX_READ_BYTES);
-        return queries.readImmutable(snapshot -> {
+        return queries.readLinearizably(snapshot -> {
             long storedId = requireStoredBytes(snapshot, segmentId, offset).segmentId();
             long endOffset = offset + length;
             List<ExtentRow> extents = snapshot.tables()

@@ -219,15 +219,6 @@ public final class SegmentQueries {
                         .withFork(state.read(snapshot -> lineage.findLatestFork(info.segmentId(), snapshot.tables())));
     }
 
-    /** Runs a query whose result is the same for every owner, so that only a rejection needs a confirmation. */
-    <T> T readImmutable(Function<Snapshot, T> query) {
-        try {
-            return state.read(query);
-        } catch (ContainerException _) {
-            return readLinearizably(query);
-        }
-    }
-
     <T> T readLinearizably(Function<Snapshot, T> query) {
         return readLinearizably(query, _ -> {});
     }
