@@ -28,6 +28,10 @@ At 1acd9e17, 5,500 seeds with one log bucket had 151,666 takeovers, and 5,500 wi
 | 1903182 | 1 | `fsck` reported journal slot 2 of an epoch as missing, because of an unreferenced table chunk of that epoch. It was right: a replay at that commit shows that the injector had removed `c0/E9/journal/O2`, the last record, after the owner had uploaded the chunk of its intent. The checker expected a report only if the next slot proves the loss. It now also accepts one for exactly the key that the injector removed, restores that record in its copy, and checks again. |
 | 3904235 | 3 | An append got a retryable error for a corrupt epoch record 12.7 s after that fault, against a limit of 10 s |
 
+At a4f16386, seed 567 reported a corrupt epoch record 12 s after its fault had ended. The container rechecks such a key while its next takeover waits for memory, but that
+loop belonged to one attempt, and the new eviction of stalled takeovers replaces the attempt. The loop now belongs to the reported damage, and the seed passes with only that change.
+No scenario test covers it.
+
 ## The cluster simulation
 
 At 3b4faa7b, seed 776 of 1,000 failed `StallsAreBounded` with a call of 11.4 s. A container had stalled for 6 s on a node whose log PUTs failed, and was failed over.
