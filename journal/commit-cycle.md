@@ -14,6 +14,19 @@ active containers at the end of a cycle sets the length of the next. `CommitSche
 The cost is latency: a sequential writer on S3 Standard commits every 160 ms instead of 120, and a node with 256 active containers every 1.28 s.
 A chunk that waits for its tick no longer counts as a pending commit, since the controller takes 1 s of that for congestion.
 
+## Measurements
+
+Each is a single run of a quarter of its workload, with fence leases and write sets, on four cores of a machine with a load average of 50 to 80, without AOT caches.
+No run alternated with the old code. [docs/performance.md](../docs/performance.md#latency-and-cost) has the runs with fixed intervals.
+
+| Run | p50, ms | p99, ms | PUTs a GB | GETs a GB | Dollars a TB |
+|---|---:|---:|---:|---:|---:|
+| `fleet-slice` on two nodes for 60 s; its two moves stalled 426 and 562 ms | 224 | 338 | 1,764 | 1,871 | 9.7 |
+| `zonal-log` on one node for 30 s, with a bucket down for 12 s | 45 | 227 | 22,466 | 4,794 | 42.7 |
+
+The checker's reads do not shrink with the workload, so a quarter has more GETs a GB than a full run. In `zonal-log`, commits need a journal record for about the first 0.4 s of the outage,
+which is over 1% of so short a run. That is inferred from the rules, not traced.
+
 ## The witness's CPU time
 
 A profile of a quarter of `fleet-slice` attributed the whole rise since format 5 to the witness: of 11.4 CPU-seconds a GB, 0.57 in ZooKeeper's send thread, 0.7 in the tasks that write
