@@ -56,4 +56,20 @@ a machine with a load average of about 60, without the AOT cache, so these are l
 The 14 cases of `KafkaCompatibilityTest` also passed on Apache Kafka 4.4.0. A Flink 2.2 job with its Kafka source, without a group id, received 100,000 records of an idempotent `kcat` once and in order through a
 kill and a 30 s pause, with default timeouts. That was one manual run.
 
-Next for speed: each fetch opens a new read, so there is no read-ahead across fetches, and the bytes are copied once. Segments with attributes decode every operation when they are replayed.
+## Reading ahead
+
+A consumer has one fetch in flight, so it got one response for each round trip to the store. Keeping `core`'s range reads open across fetches would hold at least 4 MiB for each partition and
+consumer in a budget that cannot evict. A connection therefore reads ahead into spare memory of `deliveries`. One simultaneous run of each, in MB/s as the tools report them (method in `docs/kafka.md`):
+
+| | Before, 6 GB | After, 8 GB |
+|---|---|---|
+| Four consumers | 545 | 596 |
+| One consumer; with default settings | 152; 142 | 195; 176 |
+| Four producers; MB for each CPU-second | 299; 141 | 322; 140 |
+
+The gain is far below the simulator's, where 100 fetches of one partition take under 20 round trips. One consumer leaves the node mostly idle, and the cause is not known. Skipping uncompressed values in
+the validation, which is in the same commit, saved no measurable CPU time. Producers use about 2 of the 4 cores, and the append budget was seen to refuse batches. Batches of 256 KiB gave 343 MB/s at 188 MB for each CPU-second.
+Copies and `ByteBuffer.position`, which is probably the adjacent CRC32C, are half of the Java samples. Not tried: incompressible records, one checksum pass instead of three, and fewer copies.
+A produce request waits for the slowest of its containers and for the earlier requests of its connection, which may explain its p99; that was not isolated.
+
+Python's confluent-kafka 2.14 found two faults: it timed out on the empty list of brokers of a node that had just started, and crashed in `describe_cluster` with 31-bit broker ids.

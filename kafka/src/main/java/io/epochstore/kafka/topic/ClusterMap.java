@@ -22,19 +22,25 @@ import java.util.stream.IntStream;
 
 /** The live nodes as Kafka brokers, and the leaders of partitions, as this node knows them. Thread-safe. */
 public record ClusterMap(HostContext context) {
+    /** Python's client crashes in {@code describe_cluster} with larger ids, whose first byte follows the cluster id in a response. */
+    private static final int BROKER_ID_MASK = 0xFF_FFFF;
+
     /** A node, under an id that is a hash of its name and therefore survives restarts. */
     public record Broker(int id, String host, int port) {}
 
-    /** Returns the live nodes by their names. */
+    /** Returns the live nodes by their names, or this node until it knows any: librdkafka does not ask again after an empty list. */
     public Map<String, Broker> listBrokers() {
         SortedMap<String, Member> members = new TreeMap<>();
         listLiveMembers().forEach(member -> members.put(member.getNodeId(), member));
+        if (members.isEmpty()) {
+            members.put(context.self().getNodeId(), context.self());
+        }
         Map<String, Broker> brokers = new LinkedHashMap<>();
         Set<Integer> usedIds = new HashSet<>();
         members.forEach((nodeId, member) -> {
-            int id = Hashing.crc32c().hashString(nodeId, UTF_8).asInt() & Integer.MAX_VALUE;
+            int id = Hashing.crc32c().hashString(nodeId, UTF_8).asInt() & BROKER_ID_MASK;
             while (!usedIds.add(id)) {
-                id = (id + 1) & Integer.MAX_VALUE;
+                id = (id + 1) & BROKER_ID_MASK;
             }
             HostAndPort address = HostAndPort.fromString(member.getClientAddress());
             brokers.put(nodeId, new Broker(id, address.getHost(), address.getPort()));
