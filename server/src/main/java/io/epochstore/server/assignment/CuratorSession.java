@@ -106,11 +106,12 @@ public final class CuratorSession implements ZooKeeperSession {
         List<Op> operations = new ArrayList<>();
         for (Update update : updates) {
             ByteString data = update.data();
+            String path = ZKPaths.fixForNamespace(curator.getNamespace(), update.path());
             operations.add(
                     data == null
-                            ? Op.check(update.path(), update.expectedVersion())
+                            ? Op.check(path, update.expectedVersion())
                             : Op.setData(
-                                    update.path(), ZnodeGzip.encode(data.toByteArray()), update.expectedVersion()));
+                                    path, ZnodeGzip.encode(data.toByteArray()), update.expectedVersion()));
         }
         curator.getZookeeperClient().getZooKeeper().multi(operations);
     }

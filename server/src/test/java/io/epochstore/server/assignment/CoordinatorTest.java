@@ -238,6 +238,26 @@ class CoordinatorTest {
     }
 
     @Test
+    void updateStaysInsideTheChroot() throws Exception {
+        String address = zooKeeper.getAddress().toString();
+        var security = new ZooKeeperSecurity(null, null);
+        String path = "/epochstore/shared";
+        try (var chrooted = new CuratorSession(address + "/restored", security);
+                var root = new CuratorSession(address, security)) {
+            for (CuratorSession session : List.of(chrooted, root)) {
+                session.start();
+                session.create(path, CreateMode.PERSISTENT, ByteString.copyFromUtf8("old"));
+            }
+
+            chrooted.setData(List.of(new ZooKeeperSession.Update(path, ByteString.copyFromUtf8("new"), 0)));
+            chrooted.setData(List.of(new ZooKeeperSession.Update(path, null, 1)));
+
+            assertThat(root.getData(path, null).data().toStringUtf8()).isEqualTo("old");
+            assertThat(chrooted.getData(path, null).data().toStringUtf8()).isEqualTo("new");
+        }
+    }
+
+    @Test
     void credentialsCloseTheZnodesOfAClusterThatRanWithoutThem() throws Exception {
         startCoordinator(1, RetentionPause.INITIAL).close();
         startCoordinator(1, RetentionPause.INITIAL, new ZooKeeperSecurity(null, "nodes:password"))
