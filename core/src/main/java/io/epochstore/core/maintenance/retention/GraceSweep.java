@@ -1,5 +1,6 @@
 package io.epochstore.core.maintenance.retention;
 
+import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.api.Removal;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.RuleSet;
@@ -42,6 +43,9 @@ final class GraceSweep {
         return context.host().readDurable(version -> {
             List<Supplier<CompletableFuture<Void>>> ends = new ArrayList<>();
             MetadataView rows = version.metadata();
+            if (!dueIds.isEmpty() && isRepairPinned(rows)) {
+                return ends;
+            }
             context.lookUpInParallel("grace-lookup", dueIds, rows::getSegment).stream()
                     .flatMap(Optional::stream)
                     .filter(segment -> !rules.isHeld(segment.name()) && !segment.isSuspended())
@@ -50,6 +54,11 @@ final class GraceSweep {
                                     ends.add(() -> context.host().endGracePeriods(segment.segmentId(), offset))));
             return ends;
         });
+    }
+
+    /** A repair may have lost a hold, and cannot suspend a deleted segment. Its pin keeps the earlier bytes in any case. */
+    private static boolean isRepairPinned(MetadataView rows) {
+        return rows.scanPins().anyMatch(pin -> pin.holder() == PinRow.Holder.REPAIR && !pin.released());
     }
 
     /** A removal ages like an append, so no wrong clock or late commit ends its grace period early. */

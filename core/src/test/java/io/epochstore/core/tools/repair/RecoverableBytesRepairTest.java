@@ -1,5 +1,9 @@
 package io.epochstore.core.tools.repair;
 
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.api.SegmentRule;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -36,6 +40,40 @@ class RecoverableBytesRepairTest {
                                 () -> RepairCluster.runScenario(seed, cluster -> repairAndCompare(cluster, seed, key)))
                         .as("seed %s, loss of %s", seed, key)
                         .doesNotThrowAnyException());
+    }
+
+    @Test
+    void gracePeriodOutlastsALostHoldUntilTheRelease() {
+        RepairCluster.runScenario(1, cluster -> {
+            Duration period = Duration.ofMinutes(10);
+            cluster.setGracePeriod(period);
+            var fixture = new RepairTest.Fixture(cluster);
+            fixture.appendText("aaa");
+            cluster.await(fixture.owner.container().deleteSegment(fixture.segmentId));
+            fixture.collectGarbage();
+            LogKey lostKey = cluster.recoverVersion().getLogEnd();
+            var hold = new SegmentRule.Hold(new SegmentRule.Key("case", "truck", /* isPrefix= */ true), "");
+            cluster.await(
+                    fixture.owner.container().getRules().changeRules(List.of(hold), List.of(), OptionalLong.empty()));
+            fixture.owner.process().kill();
+            assertThat(cluster.getObjects().remove(lostKey.format())).isNotNull();
+            cluster.runRepair(List.of(lostKey));
+            fixture.replaceOwner();
+            cluster.sleepMillis(2 * period.toMillis());
+
+            assertThat(cluster.await(fixture.owner.container().getRules().listRules()))
+                    .isEmpty();
+            assertThat(cluster.await(fixture.owner.container().getRemovals().readRecoverable(fixture.segmentId, 0, 3)))
+                    .asString()
+                    .isEqualTo("aaa");
+
+            fixture.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false));
+            cluster.sleepMillis(period.toMillis());
+
+            assertThat(cluster.await(fixture.owner.container().getRemovals().listRecoverable("", 0))
+                            .items())
+                    .isEmpty();
+        });
     }
 
     private static RandomHistory runHistory(RepairCluster cluster, long seed) {
