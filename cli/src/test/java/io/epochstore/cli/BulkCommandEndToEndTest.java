@@ -4,14 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.protobuf.ByteString;
 import io.epochstore.cli.CommandEndToEndTest.CommandResult;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentWriter;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.epochstore.protocol.Routing;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,7 +46,7 @@ class BulkCommandEndToEndTest {
 
     @Test
     void createsNamesAsAnEditorSavesThem() {
-        String input = "\uFEFFsaved/a\r\n\r\nsaved/b c\r\nsaved/a\r\n";
+        String input = "\uFEFFsaved/a\r\n\r\nsaved/b c\r\nsaved/a\r\n\uFEFFsaved/b c\r\n";
         assertThat(runWithInput(input, "create", "--stdin", "--dry-run").getText())
                 .isEqualTo("saved/a\nsaved/b c\n");
         assertThat(listSegments("saved/")).isEmpty();
@@ -146,6 +150,98 @@ class BulkCommandEndToEndTest {
         CommandResult repeated = CommandEndToEndTest.runMain(new byte[0], arguments);
         assertThat(repeated.exitCode()).isEqualTo(ExitCodes.FAILURE);
         assertThat(repeated.error()).contains("file exists", "4 segments failed");
+    }
+
+    @Test
+    void incompleteExportHasNoFinalFileName(@TempDir Path output) {
+        String store = "--store=" + cluster.processes().getStoreUri();
+        long segmentId = createSegment("damaged/a", "text");
+        loseFirstChunk("damaged/a");
+
+        CommandResult result = CommandEndToEndTest.runMain(
+                new byte[0], "export", "--prefix=damaged/", "--output-directory=" + output, store);
+
+        assertThat(result.exitCode()).isNotZero();
+        assertThat(output.toFile().list()).containsExactly("." + segmentId + ".partial");
+    }
+
+    @Test
+    void emptyPrefixNeitherErasesNorLimitsEverySegment() {
+        runOnCluster("segment", "erase", "--prefix=", "--dry-run")
+                .assertFailure(ExitCodes.INVALID_INPUT, "--prefix is empty");
+        runOnCluster("defaults", "set", "", "--max-age=99y").assertFailure(ExitCodes.INVALID_INPUT, "PREFIX is empty");
+
+        assertThat(runOnCluster("defaults", "set", "--all", "--max-age=99y").getText())
+                .contains("''", "99 years");
+        assertThat(runOnCluster("defaults", "clear", "--all").exitCode()).isZero();
+    }
+
+    /** The JVM decodes each non-ASCII byte of an argument to U+FFFD in the C locale. */
+    @Test
+    void holdNameThatTheLocaleCannotDecodeIsRefused() {
+        runOnCluster("hold", "set", "M\uFFFDller", "--prefix=held/").assertFailure(ExitCodes.INVALID_INPUT, "LC_ALL");
+        runOnCluster("hold", "set", "case", "--prefix=held/", "--reason=\uFFFD")
+                .assertFailure(ExitCodes.INVALID_INPUT, "LC_ALL");
+        runOnCluster("hold", "release", "M\uFFFDller").assertFailure(ExitCodes.INVALID_INPUT, "LC_ALL");
+    }
+
+    @Test
+    void recoveryOfAPrefixContinuesAfterASegmentThatStillExists() {
+        cluster.client().truncateSegment(createSegment("undo/a", "text"), 1).join();
+        cluster.client().deleteSegment(createSegment("undo/b", "text")).join();
+
+        CommandResult result = runOnCluster("segment", "recover", "--prefix=undo/");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCodes.INVALID_INPUT);
+        assertThat(result.error()).contains("'undo/a' still exists", "1 segments failed");
+        assertThat(listSegments("undo/")).map(SegmentInfo::name).containsExactly("undo/a", "undo/b");
+    }
+
+    @Test
+    void recoveryContinuesBehindALostChunk() {
+        long segmentId = createSegment("gap/a", "lost");
+        loseFirstChunk("gap/a");
+        try (SegmentWriter writer = cluster.client().openWriter(segmentId).join()) {
+            writer.append(ByteString.copyFromUtf8("intact")).join();
+        }
+        cluster.client().deleteSegment(segmentId).join();
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(runOnCluster("segment", "recover", "gap/a", "--offset=4", "--length=5")
+                            .getText())
+                    .contains("offsets 4 to 9");
+        }
+
+        assertThat(runOnCluster("segment", "read", "gap/a").getText()).isEqualTo("intac");
+        runOnCluster("segment", "recover", "gap/a", "--as=gap/b", "--offset=11")
+                .assertFailure(ExitCodes.INVALID_INPUT, "offsets 0 to 10");
+    }
+
+    private static void loseFirstChunk(String name) {
+        String store = "--store=" + cluster.processes().getStoreUri();
+        cluster.client()
+                .getAdmin()
+                .compactContainer(Routing.getContainerOfSegment(
+                        cluster.client().getSegmentInfo(name).join().segmentId()))
+                .join();
+        String key = Pattern.compile("c[0-9]+/\\S+")
+                .matcher(CommandEndToEndTest.runMain(new byte[0], "segment", "chunks", name, store)
+                        .getText())
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group();
+        try (S3Stores stores = cluster.openStores()) {
+            var _ = stores.getRetryingStore().delete(List.of(key));
+        }
+    }
+
+    private static CommandResult runOnCluster(String... arguments) {
+        return CommandEndToEndTest.runMain(
+                new byte[0],
+                ObjectArrays.concat(
+                        arguments,
+                        "--server=" + String.join(",", cluster.processes().getNodeAddresses())));
     }
 
     private static long createSegment(String name, String content) {

@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.protocol.v1.RecoverableDescription;
 import java.util.List;
 
@@ -18,7 +20,7 @@ public record RecoverableSegment(
         boolean held,
         List<Removal> removals) {
     /**
-     * A removed range, or several that followed each other closely.
+     * A removed range, or several that followed each other closely, with the bytes that have expired after it.
      *
      * @param cause "truncation", "deletion" or "retention"
      * @param endTimeMillis the earliest end of the grace period, in milliseconds since 1970
@@ -27,6 +29,25 @@ public record RecoverableSegment(
 
     public Removal getLastRemoval() {
         return removals.get(removals.size() - 1);
+    }
+
+    /** Returns a source whose recovery copies at most {@code maxLength} bytes from {@code offset} on, for example to omit damaged ones. */
+    public RecoverableSegment selectRange(long offset, long maxLength) {
+        checkArgument(maxLength > 0, "maxLength %s is not positive", maxLength);
+        checkArgument(
+                startOffset <= offset && offset < length,
+                "offset %s is outside the stored offsets %s to %s of segment '%s'",
+                offset,
+                startOffset,
+                length,
+                name);
+        return new RecoverableSegment(
+                segmentId, name, deleted, offset, offset + Math.min(maxLength, length - offset), held, removals);
+    }
+
+    /** Returns the end of the removed bytes, within the selected range. */
+    public long getRemovedEndOffset() {
+        return Math.max(startOffset, Math.min(length, getLastRemoval().endOffset()));
     }
 
     static RecoverableSegment fromMessage(RecoverableDescription segment) {

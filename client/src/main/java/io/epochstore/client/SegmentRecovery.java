@@ -62,11 +62,12 @@ final class SegmentRecovery {
         this.calls = calls;
         this.source = source;
         containerId = Routing.getContainerOfSegment(source.segmentId());
-        endOffset = removedOnly ? source.getLastRemoval().endOffset() : source.length();
+        endOffset = removedOnly ? source.getRemovedEndOffset() : source.length();
+        // The end of the last removal advances with retention, which must not prevent a repeated recovery.
         String identity = List.of(
                         source.segmentId(),
                         source.startOffset(),
-                        source.getLastRemoval().endOffset(),
+                        source.getLastRemoval().startOffset(),
                         removedOnly)
                 .toString();
         recoveryId = UUID.nameUUIDFromBytes(identity.getBytes(UTF_8));
@@ -111,9 +112,10 @@ final class SegmentRecovery {
 
     /** A source that still exists may have grown since an earlier recovery finished. */
     private SegmentInfo requireFinished(SegmentInfo copy) {
-        if (copy.length() < source.getLastRemoval().endOffset() || copy.startOffset() > source.startOffset()) {
+        if (copy.length() < source.getRemovedEndOffset() || copy.startOffset() > source.startOffset()) {
             throw newConflict(
-                    copy.name(), "it was truncated, or its retention was set before its recovery had finished");
+                    copy.name(),
+                    "the source has lost further bytes since, or the copy was truncated or got a retention policy too early");
         }
         return copy;
     }

@@ -1,5 +1,7 @@
 package io.epochstore.cli.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstore.cli.config.Quantities;
 import io.epochstore.cli.config.SegmentName;
 import io.epochstore.cli.output.CommandFailedException;
@@ -12,6 +14,7 @@ import io.epochstore.client.RuleClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,15 +25,31 @@ import picocli.CommandLine.Parameters;
         name = "defaults",
         description = "Manage the default retention of prefixes, and the expiry of their empty segments.")
 public final class DefaultsCommands {
+    /** The prefix whose defaults a command changes. */
+    static final class Selection {
+        @Parameters(
+                arity = "0..1",
+                paramLabel = "PREFIX",
+                description = "Only a name's longest prefix with defaults applies to it.")
+        private @Nullable String prefix;
+
+        @Option(names = "--all", description = "The empty prefix, which every name has.")
+        private boolean all;
+
+        String resolvePrefix() {
+            checkArgument(all == (prefix == null), "specify either PREFIX or --all");
+            // An unset shell variable must not select every segment.
+            checkArgument(!"".equals(prefix), "PREFIX is empty; use --all to select every segment");
+            return prefix == null ? "" : SegmentName.requireDecoded(prefix);
+        }
+    }
+
     @Command(
             name = "set",
             description =
                     "Replace the defaults of a prefix. The limits apply to segments that are created without any from now on.")
     void setDefaults(
-            @Parameters(
-                            paramLabel = "PREFIX",
-                            description = "Only a name's longest prefix with defaults applies to it.")
-                    String prefix,
+            @Mixin Selection selection,
             @Mixin RetentionOptions retention,
             @Option(
                             names = "--delete-empty",
@@ -38,11 +57,9 @@ public final class DefaultsCommands {
                     boolean deletesEmptySegments,
             @Mixin ConnectionOptions connection,
             @Mixin ResultPrinter printer) {
+        String prefix = selection.resolvePrefix();
         var defaults = new RuleClient.Defaults(
-                SegmentName.requireDecoded(prefix),
-                retention.applyLimits(RetentionPolicy.KEEP_ALL),
-                deletesEmptySegments,
-                List.of());
+                prefix, retention.applyLimits(RetentionPolicy.KEEP_ALL), deletesEmptySegments, List.of());
         try (EpochstoreClient client = connection.connectClient()) {
             client.getRules()
                     .setDefaults(prefix, defaults.retention(), deletesEmptySegments)
@@ -52,10 +69,8 @@ public final class DefaultsCommands {
     }
 
     @Command(name = "clear", description = "Remove the defaults of a prefix. Existing segments keep their limits.")
-    void clearDefaults(
-            @Parameters(paramLabel = "PREFIX", description = "The prefix, as 'defaults list' prints it.") String prefix,
-            @Mixin ConnectionOptions connection,
-            @Mixin ResultPrinter printer) {
+    void clearDefaults(@Mixin Selection selection, @Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
+        String prefix = selection.resolvePrefix();
         try (EpochstoreClient client = connection.connectClient()) {
             if (client.getRules().listDefaults().join().stream()
                     .noneMatch(defaults -> defaults.prefix().equals(prefix))) {

@@ -61,6 +61,8 @@ public final class EraseCommand implements Runnable {
 
     @Override
     public void run() {
+        // An unset shell variable must not select every segment.
+        checkArgument(!prefixes.contains(""), "--prefix is empty, which would erase every segment");
         List<SegmentSelector> selectors = HoldCommands.toSelectors(names, prefixes);
         checkArgument(!selectors.isEmpty(), "give NAME or --prefix");
         Map<String, BackupSearch> searches = Maps.toMap(repositoryUris, BackupSearch::new);

@@ -59,6 +59,8 @@ public final class HoldCommands {
             @Mixin ResultPrinter printer) {
         List<SegmentSelector> selectors = selection.listSelectors();
         checkArgument(!selectors.isEmpty(), "give --segment or --prefix");
+        SegmentName.requireDecoded("HOLD", holdName);
+        SegmentName.requireDecoded("--reason", reason);
         try (EpochstoreClient client = connection.connectClient()) {
             client.getRules().setHold(holdName, selectors, reason).join();
             for (SegmentSelector selector : selectors) {
@@ -89,6 +91,7 @@ public final class HoldCommands {
             @Mixin Selection selection,
             @Mixin ConnectionOptions connection,
             @Mixin ResultPrinter printer) {
+        SegmentName.requireDecoded("HOLD", holdName);
         try (EpochstoreClient client = connection.connectClient()) {
             List<SegmentSelector> held = client.getRules().listHolds().join().stream()
                     .filter(hold -> hold.holdName().equals(holdName))

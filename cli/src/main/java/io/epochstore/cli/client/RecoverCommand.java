@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.cli.backup.KafkaTopicRecovery;
+import io.epochstore.cli.config.Quantities;
 import io.epochstore.cli.config.SegmentName;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
@@ -16,7 +17,6 @@ import io.epochstore.client.RecoverableSegment;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentSelector;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +73,19 @@ public final class RecoverCommand implements Runnable {
     @Option(names = "--removed-only", description = "Omit the bytes that a truncated segment still retains.")
     private boolean removedOnly;
 
+    @Option(
+            names = "--offset",
+            paramLabel = "N",
+            description = "Start the copy here, such as behind damaged bytes; by default, at the first stored byte.")
+    private @Nullable Long offset;
+
+    @Option(
+            names = "--length",
+            paramLabel = "SIZE",
+            converter = Quantities.SizeConverter.class,
+            description = "Copy at most this many bytes.")
+    private @Nullable Long maxLength;
+
     @Option(names = "--dry-run", description = "Print what would be recovered, and change nothing.")
     private boolean dryRun;
 
@@ -92,8 +105,8 @@ public final class RecoverCommand implements Runnable {
     public void run() {
         checkArgument((name == null) != (prefix == null), "give either NAME or --prefix");
         checkArgument(
-                prefix == null || (newName == null && segmentId == null),
-                "--as and --id need NAME; with --prefix, use --suffix");
+                prefix == null || (newName == null && segmentId == null && offset == null && maxLength == null),
+                "--as, --id, --offset and --length need NAME; with --prefix, use --suffix");
         var selector = new SegmentSelector(
                 SegmentName.requireDecoded(requireNonNull(name == null ? prefix : name)), prefix != null);
         var failures = new FailureTally(command, /* singleSegment= */ prefix == null);
@@ -107,7 +120,7 @@ public final class RecoverCommand implements Runnable {
                 new BulkRun(command, failures)
                         .sendRequests(
                                 "Recovering",
-                                List.copyOf(selectSources(client, selector)),
+                                selectSources(client, selector, failures),
                                 RecoverableSegment::name,
                                 source -> CompletableFuture.supplyAsync(() -> recoverSegment(client, source), workers),
                                 result -> {
@@ -117,7 +130,7 @@ public final class RecoverCommand implements Runnable {
             } finally {
                 workers.shutdownNow();
             }
-            if (!dryRun && !removedOnly) {
+            if (!dryRun && !removedOnly && maxLength == null) {
                 KafkaTopicRecovery.recoverTopics(client, recoveredNames, printer);
             }
         }
@@ -136,7 +149,8 @@ public final class RecoverCommand implements Runnable {
                                 result.name()));
     }
 
-    private Collection<RecoverableSegment> selectSources(EpochstoreClient client, SegmentSelector selector) {
+    private List<RecoverableSegment> selectSources(
+            EpochstoreClient client, SegmentSelector selector, FailureTally failures) {
         Map<String, RecoverableSegment> latestByName = new TreeMap<>();
         client.getRemovals().listRecoverable(selector).stream()
                 .filter(source -> segmentId == null || source.segmentId() == segmentId)
@@ -147,13 +161,20 @@ public final class RecoverCommand implements Runnable {
                     "nothing of %s is recoverable; see 'segment recoverable'"
                             .formatted(HoldCommands.describeSelector(selector)));
         }
+        List<RecoverableSegment> sources = new ArrayList<>();
         for (RecoverableSegment source : latestByName.values()) {
-            checkArgument(
-                    source.deleted() || !getNewName(source).equals(source.name()),
-                    "segment '%s' still exists; name its copy with --as or --suffix",
-                    source.name());
+            if (getNewName(source).equals(source.name()) && !source.deleted()) {
+                failures.recordFailure(
+                        source.name(),
+                        new IllegalArgumentException("segment '%s' still exists; name its copy with --as or --suffix"
+                                .formatted(source.name())));
+            } else {
+                sources.add(source.selectRange(
+                        Objects.requireNonNullElse(offset, source.startOffset()),
+                        Objects.requireNonNullElse(maxLength, Long.MAX_VALUE)));
+            }
         }
-        return latestByName.values();
+        return sources;
     }
 
     private String getNewName(RecoverableSegment source) {
@@ -167,7 +188,7 @@ public final class RecoverCommand implements Runnable {
                     getNewName(source),
                     0,
                     source.startOffset(),
-                    removedOnly ? source.getLastRemoval().endOffset() : source.length());
+                    removedOnly ? source.getRemovedEndOffset() : source.length());
         }
         int sizeBytes = (int) Math.min(source.length() - source.startOffset(), MAX_SEGMENT_BUFFER_BYTES);
         SegmentInfo copy;

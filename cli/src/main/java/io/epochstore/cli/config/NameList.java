@@ -19,14 +19,17 @@ final class NameList {
 
     private NameList() {}
 
-    /** Returns the distinct names in their order. Blank lines are skipped; spaces around a name belong to it. */
+    /**
+     * Returns the distinct names in their order. Blank lines are skipped; spaces around a name belong to it. Any line may start with a
+     * byte-order mark, as in concatenated files.
+     */
     static List<String> readNames(InputStream input) {
         var reader = new BufferedReader(new InputStreamReader(input, UTF_8.newDecoder()));
         Set<String> names = new LinkedHashSet<>();
         try {
             int lineNumber = 1;
             for (String line = reader.readLine(); line != null; line = reader.readLine(), lineNumber++) {
-                String name = lineNumber == 1 && line.startsWith(BYTE_ORDER_MARK) ? line.substring(1) : line;
+                String name = line.startsWith(BYTE_ORDER_MARK) ? line.substring(1) : line;
                 if (!name.isBlank()) {
                     checkArgument(
                             name.chars().noneMatch(Character::isISOControl),

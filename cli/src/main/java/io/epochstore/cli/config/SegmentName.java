@@ -16,9 +16,15 @@ public final class SegmentName {
      * cannot decode. That would merge different names.
      */
     public static String requireDecoded(String argument) {
+        return requireDecoded("segment name", argument);
+    }
+
+    /** The same for other stored text, which the error message calls {@code description}. */
+    public static String requireDecoded(String description, String argument) {
         checkArgument(
                 argument.indexOf(REPLACEMENT_CHARACTER) < 0,
-                "segment name is not valid in the locale's encoding %s; set LC_ALL=C.UTF-8",
+                "%s is not valid in the locale's encoding %s; set LC_ALL=C.UTF-8",
+                description,
                 System.getProperty("native.encoding"));
         return argument;
     }

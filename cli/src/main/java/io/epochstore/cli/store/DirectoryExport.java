@@ -18,6 +18,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -119,7 +120,7 @@ final class DirectoryExport {
             long length = segment.length() - segment.startOffset();
             Path file = directory.resolve(formatFileName(name, segmentId));
             if (!dryRun) {
-                writeFile(source, length, file);
+                writeFile(source, length, file, directory.resolve("." + segmentId + ".partial"));
             }
             exportedCount.incrementAndGet();
             exportedBytes.addAndGet(length);
@@ -133,13 +134,19 @@ final class DirectoryExport {
         }
     }
 
-    private void writeFile(StoredSegment source, long length, Path file) throws IOException {
+    /** {@code file} appears only when it is complete, so a repeated export finds the segments that an interrupted one has left. */
+    private void writeFile(StoredSegment source, long length, Path file, Path partialFile) throws IOException {
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+            throw new FileAlreadyExistsException(file.toString());
+        }
+        Files.deleteIfExists(partialFile);
         int bufferedBytes = (int) Math.min(length, StoredSegment.MAX_BUFFERED_BYTES);
         freeBytes.acquireUninterruptibly(bufferedBytes);
-        try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
+        try (OutputStream output = Files.newOutputStream(partialFile, StandardOpenOption.CREATE_NEW)) {
             source.exportBytes(source.getSegment().startOffset(), length, output);
         } finally {
             freeBytes.release(bufferedBytes);
         }
+        Files.move(partialFile, file);
     }
 }

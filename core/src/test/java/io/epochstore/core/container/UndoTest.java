@@ -14,6 +14,7 @@ import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.Removal;
 import io.epochstore.core.api.RemovalStore;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.container.TestCluster.Writer;
@@ -113,6 +114,29 @@ class UndoTest {
     }
 
     @Test
+    void removalsIncludeWhatExpiresDuringTheirGracePeriod() {
+        runScenario(CONFIG, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = createWithText(cluster, container, "trucks/1");
+            cluster.await(container.setRetention(writer.segmentId(), new RetentionPolicy(1000, 0)));
+            cluster.sleepMillis(60_000);
+            cluster.append(container, writer.newAppend(2, "more"));
+            cluster.sleepMillis(60_000);
+
+            assertThat(listRecoverable(cluster, container).getFirst().removals())
+                    .extracting(Removal::startOffset, Removal::endOffset)
+                    .containsExactly(tuple(0L, 8L));
+
+            cluster.append(container, writer.newAppend(3, "last"));
+            cluster.await(container.deleteSegment(writer.segmentId()));
+
+            assertThat(listRecoverable(cluster, container).getFirst().removals())
+                    .extracting(Removal::startOffset, Removal::endOffset)
+                    .containsExactly(tuple(0L, 8L), tuple(8L, 12L));
+        });
+    }
+
+    @Test
     void shortenedLimitHasAGracePeriodFromItsFirstTruncationAndOrdinaryExpiryHasNone() {
         runScenario(CONFIG, cluster -> {
             Container container = cluster.openContainer("a");
@@ -162,6 +186,8 @@ class UndoTest {
             first.close();
             cluster.interruptRepair(buckets);
             cluster.repairContainer(buckets);
+            // The pin would extend the grace periods like the hold.
+            cluster.releaseRepairPin(buckets);
 
             Container container = cluster.openContainer("b");
             cluster.sleepMillis(2 * GRACE_MILLIS);

@@ -110,8 +110,7 @@ public final class CuratorSession implements ZooKeeperSession {
             operations.add(
                     data == null
                             ? Op.check(path, update.expectedVersion())
-                            : Op.setData(
-                                    path, ZnodeGzip.encode(data.toByteArray()), update.expectedVersion()));
+                            : Op.setData(path, ZnodeGzip.encode(data.toByteArray()), update.expectedVersion()));
         }
         curator.getZookeeperClient().getZooKeeper().multi(operations);
     }

@@ -35,6 +35,21 @@ public record GracePeriods(List<Removal> removals, boolean retentionShortened) {
         return isEmpty() ? 0 : removals.getLast().endOffset();
     }
 
+    /** Returns the removals, each with the bytes that have expired after it, so that they are contiguous up to {@code endOffset}. */
+    public List<Removal> listContiguousRemovals(long endOffset) {
+        List<Removal> result = new ArrayList<>();
+        for (int index = 0; index < removals.size(); index++) {
+            Removal removal = removals.get(index);
+            result.add(new Removal(
+                    removal.cause(),
+                    removal.startOffset(),
+                    index + 1 < removals.size() ? removals.get(index + 1).startOffset() : endOffset,
+                    removal.timeMillis(),
+                    removal.graceMillis()));
+        }
+        return result;
+    }
+
     public GracePeriods withShortenedRetention() {
         return new GracePeriods(removals, true);
     }

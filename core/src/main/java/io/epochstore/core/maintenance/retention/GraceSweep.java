@@ -1,8 +1,8 @@
 package io.epochstore.core.maintenance.retention;
 
-import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.api.Removal;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.maintenance.job.MaintenanceContext;

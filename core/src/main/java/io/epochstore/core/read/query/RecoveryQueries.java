@@ -86,7 +86,7 @@ public final class RecoveryQueries {
                                     row.getStoredStartOffset(),
                                     row.length(),
                                     rules.isHeld(row.name()),
-                                    row.grace().removals()))
+                                    row.grace().listContiguousRemovals(row.length() - row.getRetainedBytes())))
                             .toList(),
                     segmentIds.size() < RemovalStore.MAX_PAGE_SIZE ? 0 : segmentIds.getLast() + 1);
         });

@@ -1,9 +1,5 @@
 package io.epochstore.core.tools.repair;
 
-import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.core.api.SegmentRule;
-import java.util.OptionalLong;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -14,11 +10,15 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RemovalStore;
+import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.LogKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
