@@ -21,6 +21,34 @@ Each row includes those above it. The figures are the longest wait for each seed
 
 The first three rows are of four seeds, and the last of eight.
 
+## The share of each node
+
+Those eight seeds were lucky: 11 of 60 exceeded 35 s, and unrelated changes made the test fail. In those runs, a node with 16 takeovers kept 40 to 60 writes a second, while
+one that only committed had over 100. The rate rose and fell by factors, which preserve any ratio, and each decrease reset it to the mean of the last 2 s.
+A decrease now leaves 6 writes a second for each session with a waiting create, and starts from the current rate up to 16 for each.
+
+| Variant | Seeds | Over 35 s | Longest, seconds |
+|---|---|---|---|
+| Before | 30 | 6 | 38.6 |
+| Smaller decreases with the wait; a threefold urgency of creates; 64 excuses | 30 each | 7; 4; 8 | 37.5; 39.2; 38.6 |
+| Appends and takeovers retry as soon as the outage ends, as in all later rows | 30 | 5 | 38.0 |
+| Permits first after 1 s | 30 | 16 | 41.8 |
+| An additive increase of 100 a second; with retries first in the queue | 30 each | 2; 3 | 35.1; 37.6 |
+| A minimum of 6; 10; 16 for each session | 30 each | 0; about 1; about 6 | 33.5; 35.0; 42.1 |
+| **The minimum of 6, and the retained rate** | 60 | 1 | 35.2 |
+
+The constants were tuned on the first 35 of those seeds. The median is now 30.8 s.
+
+## Real processes
+
+All runs were on four cores of a busy machine, and precede the change of the shares.
+
+| Workload | Before: `ackMaxMs`, unexplained takeovers | After |
+|---|---|---|
+| Three nodes, 48 containers, one kill, 150 writes a second, 5 MB/s; seed 1 | 56,656; 13 (invalid run) | 32,702; 0 |
+| The same, seed 2 | 47,350; 0 | 32,031; 0 |
+| `store-outage`, which saturates four cores, so that both runs are invalid | 68,813; 1 | 48,398; 0 |
+
 ## What failed
 
 - We expected memory to be the cause, and eviction to cure it. The budgets were not full.

@@ -45,6 +45,12 @@ final class RateLimit {
     /** Each probe for a higher rate gets some appends throttled, so it takes longer while only other work waits. */
     private static final double BACKGROUND_SLOWDOWN = 1.5;
 
+    /** A decrease leaves this rate for each backlogged session. */
+    private static final double MIN_SESSION_RATE = 6;
+
+    /** Up to this rate for each backlogged session, a decrease starts from the rate instead of the lagging accepted one. */
+    private static final double RETAINED_SESSION_RATE = 16;
+
     private final ThrottlingFilter filter;
 
     private double rate = Double.POSITIVE_INFINITY;
@@ -55,6 +61,7 @@ final class RateLimit {
     private long responseNanos;
     private long decreaseNanos;
     private double recentDecreaseCount;
+    private int backloggedSessionCount;
 
     /** For how long the rate has delayed requests since the last decrease. */
     private double waitedSeconds;
@@ -91,6 +98,14 @@ final class RateLimit {
         if (isLimited()) {
             balance -= cost;
         }
+    }
+
+    /**
+     * Sets the number of sessions with a waiting write that no later one can replace. A node that only commits less often
+     * has none, and so yields to one that takes containers over. Equal factors alone would preserve any ratio of their rates.
+     */
+    void setBackloggedSessionCount(int count) {
+        backloggedSessionCount = count;
     }
 
     /** {@code appendWaitNanos} is the age of the next log PUT or permit in the queue, or 0. */
@@ -168,8 +183,9 @@ final class RateLimit {
                 DECREASE_COEFFICIENT * recentDecreaseCount * recentDecreaseCount,
                 MIN_DECREASE_FRACTION,
                 MAX_DECREASE_FRACTION);
-        double baseRate = Math.min(rate, acceptedRate / (1 - filter.getNoiseFraction()));
-        rate = Math.max(MIN_RATE, baseRate * (1 - decreaseFraction));
+        double retainedRate = isLimited() ? backloggedSessionCount * RETAINED_SESSION_RATE : 0;
+        double baseRate = Math.min(rate, Math.max(retainedRate, acceptedRate / (1 - filter.getNoiseFraction())));
+        rate = Math.max(MIN_RATE + backloggedSessionCount * MIN_SESSION_RATE, baseRate * (1 - decreaseFraction));
         balance = Math.min(balance, 0);
         waitedSeconds = 0;
         decreaseNanos = nowNanos;

@@ -54,6 +54,16 @@ final class RequestQueue {
         return request == null ? 0 : nowNanos - request.submitNanos;
     }
 
+    /** Returns the number of sessions in which a create of an append or a takeover waits. Permits do not count. */
+    int countBackloggedSessions() {
+        int sessionCount = 0;
+        for (var sessions :
+                requireNonNull(writeQueues.get(RequestClass.APPEND)).tenants.values()) {
+            sessionCount += sessions.size();
+        }
+        return sessionCount;
+    }
+
     void addRequest(Request<?> request) {
         getQueue(request).addRequest(request);
         requestCount++;

@@ -39,11 +39,15 @@ final class RetrySchedule {
         this.nextWarningNanos = nowNanos;
     }
 
-    void recordAnswer(long nowNanos) {
-        if (consecutiveFailureCount >= OUTAGE_FAILURE_COUNT && nowNanos - firstFailureNanos >= MIN_OUTAGE_NANOS) {
+    /** Returns whether this answer ends an outage. */
+    boolean recordAnswer(long nowNanos) {
+        boolean endsOutage =
+                consecutiveFailureCount >= OUTAGE_FAILURE_COUNT && nowNanos - firstFailureNanos >= MIN_OUTAGE_NANOS;
+        if (endsOutage) {
             outageEndNanos = nowNanos;
         }
         consecutiveFailureCount = 0;
+        return endsOutage;
     }
 
     /** Returns the delay before the next attempt of {@code request}, which may be 0. */
