@@ -68,3 +68,11 @@ It compared deliveries by visiting every subscription 20 times a second, and a s
 A sender also needs about 12 microseconds for an append among many writers, so its quota of 80,000 a second took a whole core. These three were changed together, and their gains
 were not measured alone. On the idle machine, the old generator kept up with `vehicles-slice` too: both have a send lag of 2 ms at the 99th percentile, and the new one takes 14% more CPU time.
 Two generators with 250,000 segments and 500,000 writers at 10,000 appends a second had a lag of 12 ms on four shared cores. The run took 5 minutes, of which 1.5 were the set-up, and 2 the checks.
+
+## Defects that an independent test found
+
+- **The mark after a restore.** It was compared with the new ids, which are all higher. Each segment that a consumer had finished, and whose row the grace period still
+  kept, was discovered again and reported as deleted before its delivery. The mark is now translated to stored ids through the history that issued it. A segment with a later fork existed again after
+  that history, so it is still reported. A mark above all issued ids, which a second restore of one backup can produce, had hidden every deleted segment, and now hides none.
+- **The command's first second.** Its file had the position `atEnd` until the first periodic store. After a SIGKILL at offset 380, the next run started at 480. It now stores the position before each
+  container's first data line. Waiting for `whenStarted` instead would let one unavailable container stop all output.

@@ -281,6 +281,47 @@ class PrefixTest {
         });
     }
 
+    /** The restore renews the ids of both deleted segments. Only the one that it revives has bytes that the consumer lacks. */
+    @Test
+    void restoreDoesNotReportTheDeliveredBytesOfADeletedSegment() {
+        runScenario(UndoTest.CONFIG, cluster -> {
+            Container owner = cluster.openContainer("original");
+            var consumer = new Consumer(cluster, "t/").connect(owner);
+            Writer finished = createWithText(cluster, owner, "t/finished", "ab");
+            Writer revived = createWithText(cluster, owner, "t/revived", "cd");
+            consumer.receive();
+            cluster.await(owner.deleteSegment(finished.segmentId()));
+            Map<String, byte[]> copy = copyObjects(cluster);
+            cluster.await(owner.deleteSegment(revived.segmentId()));
+            consumer.receive();
+            consumer.disconnect();
+            owner.close();
+            restoreObjects(cluster, copy);
+            var _ = startHistory(cluster, IdRenewal.ALL);
+            Container restored = cluster.openContainer("restored");
+            long revivedId = cluster.await(restored.getSegmentInfo("t/revived")).segmentId();
+            cluster.await(restored.deleteSegment(revivedId));
+
+            assertThat(consumer.connect(restored).receive())
+                    .containsExactly(
+                            "t/revived: from 0", "t/revived: SKIPPED 2 SEGMENT_NOT_FOUND", "t/revived: REMOVED 2");
+        });
+    }
+
+    /** Two restores of one copy have unrelated ids, so the mark of the first can be above every id of the second. */
+    @Test
+    void discoveryMarkOfADiscardedHistoryHidesNoDeletedSegment() {
+        runScenario(UndoTest.CONFIG, cluster -> {
+            Container owner = cluster.openContainer("a");
+            Writer missed = createWithText(cluster, owner, "t/missed", "ab");
+            cluster.await(owner.deleteSegment(missed.segmentId()));
+            var consumer = new Consumer(cluster, "t/");
+            consumer.discoveryMark = 1L << 53;
+
+            assertThat(consumer.connect(owner).receive()).contains("t/missed: from 0", "t/missed: REMOVED 2");
+        });
+    }
+
     @Test
     void scopeLimitsThePrefixTheMatchesAndThePosition() {
         runScenario(cluster -> {

@@ -197,6 +197,25 @@ public final class Lineage {
                                 : nextSerial);
     }
 
+    /**
+     * Returns whether the deleted segment had an id below {@code publicBound} in the history that issued that bound, and has not
+     * existed at a later renewal of its id. Returns false for a bound of a discarded history. Blocks.
+     */
+    public boolean isEndedBelow(long storedId, long publicBound, long nextSerial, MetadataView tables) {
+        int index = findIssuingIndex(publicBound);
+        long storedBound = publicBound - histories.get(index).row.getIdShift();
+        List<History> later = histories.subList(index + 1, histories.size());
+        if (later.isEmpty()) {
+            return storedId < storedBound && storedBound / Format.MAX_CONTAINERS <= nextSerial;
+        }
+        return storedId < storedBound
+                && storedBound / Format.MAX_CONTAINERS < MIN_SERIAL_GAP
+                && storedId / Format.MAX_CONTAINERS < later.getFirst().row.firstSerial()
+                && later.stream()
+                        .allMatch(history -> tables.getFork(history.row.firstEpoch(), storedId)
+                                .isEmpty());
+    }
+
     private int findIssuingIndex(long publicId) {
         int index = histories.size() - 1;
         while (index > 0 && histories.get(index).row.getIdShift() > publicId) {

@@ -75,7 +75,7 @@ final class PrefixLoader {
         }
         for (int index = 0; index < cursors.getCount(); index++) {
             if (!cursors.hasFlag(index, SegmentCursors.KNOWN)) {
-                startUnknown(index);
+                startUnknown(index, nextSerial);
             }
         }
         state.updateCharge();
@@ -186,15 +186,20 @@ final class PrefixLoader {
     }
 
     /** A segment that was created after the consumer's first session starts at 0, so that its truncation is reported. */
-    private void startUnknown(int index) {
+    private void startUnknown(int index, long nextSerial) {
         boolean isResumed = start.discoveryMark() != 0;
         if (cursors.hasFlag(index, SegmentCursors.DELETED)
-                && (!isResumed || state.getPublicId(index) < start.discoveryMark())) {
+                && (!isResumed || isFinished(index, nextSerial))) {
             cursors.remove(index);
         } else if (isResumed) {
             cursors.setNextOffset(index, 0);
         } else if (start.atEnd()) {
             cursors.setNextOffset(index, cursors.getLength(index));
         }
+    }
+
+    /** Returns whether the consumer has already received the removal of the deleted segment, possibly under an earlier id. */
+    private boolean isFinished(int index, long nextSerial) {
+        return lineage.isEndedBelow(cursors.getId(index), start.discoveryMark(), nextSerial, snapshot.tables());
     }
 }
