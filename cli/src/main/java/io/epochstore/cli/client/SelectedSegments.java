@@ -7,6 +7,7 @@ import io.epochstore.cli.output.FailureTally;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentInfo;
+import io.epochstore.core.api.SegmentRule;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -62,8 +63,7 @@ final class SelectedSegments {
         try (EpochstoreClient client = connection.connectClient()) {
             List<SegmentInfo> segments = switch (names) {
                 case SegmentSelection.One one -> List.of(expectedId.getInfo(client, one.name()));
-                case SegmentSelection.Prefix prefix ->
-                    client.listSegments(prefix.prefix()).toList();
+                case SegmentSelection.Prefix prefix -> listSelected(client, prefix.prefix());
                 case SegmentSelection.Many many ->
                     run.collectResults("Looking up", many.names(), name -> name, client::getSegmentInfo);
             };
@@ -74,5 +74,13 @@ final class SelectedSegments {
             action.accept(batch);
         }
         failures.throwIfFailed();
+    }
+
+    /** Selects as a hold does. Otherwise {@code --all} would delete the catalog of a held topic, or expire the offsets of groups. */
+    private static List<SegmentInfo> listSelected(EpochstoreClient client, String prefix) {
+        var key = new SegmentRule.Key("", prefix, /* isPrefix= */ true);
+        return client.listSegments(prefix)
+                .filter(segment -> key.selects(segment.name()))
+                .toList();
     }
 }
