@@ -226,6 +226,38 @@ class CommandEndToEndTest {
                 .assertFailure(ExitCodes.INVALID_INPUT, "does not match --prefix 'other'");
     }
 
+    /** Otherwise a run after SIGKILL could start at the lengths of that time, and skip bytes. */
+    @Test
+    void subscribeStoresItsPositionBeforeTheFirstDataLine(@TempDir Path directory) throws Exception {
+        Path file = directory.resolve("position");
+        long segmentId = cluster.client().getSegmentInfo(name).join().segmentId();
+        var writer = cluster.client().openWriter(segmentId).join();
+        String share = Routing.getContainerOfSegment(segmentId) + "/" + cluster.client().getContainerCount();
+        CompletableFuture<CommandResult> run = CompletableFuture.supplyAsync(
+                () -> runCommand("segment", "subscribe", "--prefix", name, "--share", share, "--position-file", file.toString()));
+        RunningCluster.waitUntil(() -> Files.exists(file) && readOffsets(file).equals(Map.of(segmentId, 10L)));
+
+        Files.createDirectory(directory.resolve("position.tmp"));
+        writer.append(new byte[] {'!'}).join();
+
+        assertThat(run.join().exitCode()).isNotZero();
+        assertThat(run.join().output().toStringUtf8()).contains("\"discovered\"").doesNotContain("\"data\"");
+    }
+
+    @Test
+    void bulkCommandSelectsInternalSegmentsOnlyByAnInternalPrefix() {
+        String internalName = "kafka-internal/groups/" + UUID.randomUUID();
+        cluster.client().createSegment(internalName).join();
+
+        assertThat(runCommand("segment", "delete", "--all", "--dry-run").getText())
+                .contains(name)
+                .doesNotContain(internalName);
+        assertThat(runCommand("segment", "delete", "--prefix=kafka", "--dry-run").getText())
+                .doesNotContain(internalName);
+        assertThat(runCommand("segment", "delete", "--prefix=kafka-internal/", "--yes").getText())
+                .contains(internalName);
+    }
+
     private static Map<Long, Long> readOffsets(Path positionFile) {
         try {
             return PrefixPosition.fromByteArray(Files.readAllBytes(positionFile))

@@ -10,14 +10,22 @@ import io.epochstore.client.DeliveryError;
 import io.epochstore.client.PrefixListener;
 import io.epochstore.client.PrefixSegment;
 import io.epochstore.client.PrefixSubscription;
+import io.epochstore.protocol.Routing;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** Prints each event of a prefix subscription as a line of JSON. Thread-safe. */
 final class PrefixEventPrinter implements PrefixListener {
     private final JsonGenerator json;
     private final boolean keepGoing;
+    private final Consumer<PrefixEventPrinter> beforeFirstData;
+
+    /** The containers that have had a data line. Confined to the listener's calls. */
+    private final Set<Integer> containerIds = new HashSet<>();
 
     /** Set after a failed write, since the lines that were buffered then are lost. */
     private boolean failed;
@@ -26,8 +34,13 @@ final class PrefixEventPrinter implements PrefixListener {
         void writeJson() throws IOException;
     }
 
-    /** Unless {@code keepGoing}, an error ends the subscription instead of being printed. */
-    PrefixEventPrinter(OutputStream output, boolean keepGoing) throws IOException {
+    /**
+     * Unless {@code keepGoing}, an error ends the subscription instead of being printed.
+     *
+     * @param beforeFirstData runs before the first data line of each container
+     */
+    PrefixEventPrinter(OutputStream output, boolean keepGoing, Consumer<PrefixEventPrinter> beforeFirstData) throws IOException {
+        this.beforeFirstData = beforeFirstData;
         this.keepGoing = keepGoing;
         json = new JsonFactory().createGenerator(output).setRootValueSeparator(null);
     }
@@ -39,6 +52,9 @@ final class PrefixEventPrinter implements PrefixListener {
 
     @Override
     public void onData(PrefixSegment segment, long offset, ByteString data) {
+        if (containerIds.add(Routing.getContainerOfSegment(segment.segmentId()))) {
+            beforeFirstData.accept(this);
+        }
         printLine("data", segment, () -> {
             json.writeNumberField("offset", offset);
             json.writeBinaryField("data", data.toByteArray());

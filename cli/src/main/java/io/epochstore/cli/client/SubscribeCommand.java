@@ -14,6 +14,7 @@ import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.PrefixPosition;
 import io.epochstore.client.PrefixSubscription;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,6 +70,9 @@ final class SubscribeCommand implements Callable<Integer> {
     @Mixin
     private ConnectionOptions connection;
 
+    /** Guarded by this, once the subscription has started. */
+    private @Nullable PrefixPosition savedPosition;
+
     @Override
     public Integer call() throws IOException {
         Matcher shareMatcher = SHARE_PATTERN.matcher(share);
@@ -88,16 +92,19 @@ final class SubscribeCommand implements Callable<Integer> {
             PrefixPosition start = loadPosition(initial);
             // An unwritable file must fail the command before it prints anything.
             savePosition(start);
-            var printer = new PrefixEventPrinter(StandardOutput.openStream(), keepGoing);
+            var started = new CompletableFuture<PrefixSubscription>();
+            // A container that the file has at its end would start at its later lengths after a crash, and so skip bytes.
+            var printer = new PrefixEventPrinter(
+                    StandardOutput.openStream(), keepGoing, current -> saveProgress(started.join(), current));
             try (PrefixSubscription subscription = client.subscribePrefix(start, printer)) {
-                followUntilEnd(subscription, printer, start);
+                started.complete(subscription);
+                followUntilEnd(subscription, printer);
             }
         }
         return 0;
     }
 
-    private void followUntilEnd(PrefixSubscription subscription, PrefixEventPrinter printer, PrefixPosition start)
-            throws IOException {
+    private void followUntilEnd(PrefixSubscription subscription, PrefixEventPrinter printer) {
         var finished = new CountDownLatch(1);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             subscription.close();
@@ -105,24 +112,30 @@ final class SubscribeCommand implements Callable<Integer> {
         }));
         CompletableFuture<PrefixPosition> completion = subscription.getCompletion();
         try {
-            PrefixPosition saved = start;
             for (boolean ended = false; !ended; ) {
                 ended = completion
                         .handle((_, _) -> true)
                         .completeOnTimeout(false, SAVE_INTERVAL_SECONDS, SECONDS)
                         .join();
-                PrefixPosition position = positionFile == null ? saved : subscription.getPosition();
-                // The file may include only lines that have been written.
-                printer.flushLines();
-                if (!position.equals(saved)) {
-                    savePosition(position);
-                    saved = position;
-                }
+                saveProgress(subscription, printer);
             }
         } finally {
             finished.countDown();
         }
         completion.join();
+    }
+
+    private synchronized void saveProgress(PrefixSubscription subscription, PrefixEventPrinter printer) {
+        PrefixPosition position = positionFile == null ? null : subscription.getPosition();
+        // The file may include only lines that have been written.
+        printer.flushLines();
+        if (position != null && !position.equals(savedPosition)) {
+            try {
+                savePosition(position);
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        }
     }
 
     private PrefixPosition loadPosition(PrefixPosition initial) throws IOException {
@@ -146,6 +159,7 @@ final class SubscribeCommand implements Callable<Integer> {
             Path temporaryFile = positionFile.resolveSibling(positionFile.getFileName() + ".tmp");
             Files.write(temporaryFile, position.toByteArray(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
             Files.move(temporaryFile, positionFile, ATOMIC_MOVE);
+            savedPosition = position;
         }
     }
 }
