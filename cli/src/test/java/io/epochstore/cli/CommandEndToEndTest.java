@@ -232,16 +232,19 @@ class CommandEndToEndTest {
         Path file = directory.resolve("position");
         long segmentId = cluster.client().getSegmentInfo(name).join().segmentId();
         var writer = cluster.client().openWriter(segmentId).join();
-        String share = Routing.getContainerOfSegment(segmentId) + "/" + cluster.client().getContainerCount();
-        CompletableFuture<CommandResult> run = CompletableFuture.supplyAsync(
-                () -> runCommand("segment", "subscribe", "--prefix", name, "--share", share, "--position-file", file.toString()));
+        String share = Routing.getContainerOfSegment(segmentId) + "/"
+                + cluster.client().getContainerCount();
+        CompletableFuture<CommandResult> run = CompletableFuture.supplyAsync(() -> runCommand(
+                "segment", "subscribe", "--prefix", name, "--share", share, "--position-file", file.toString()));
         RunningCluster.waitUntil(() -> Files.exists(file) && readOffsets(file).equals(Map.of(segmentId, 10L)));
 
         Files.createDirectory(directory.resolve("position.tmp"));
         writer.append(new byte[] {'!'}).join();
 
         assertThat(run.join().exitCode()).isNotZero();
-        assertThat(run.join().output().toStringUtf8()).contains("\"discovered\"").doesNotContain("\"data\"");
+        assertThat(run.join().output().toStringUtf8())
+                .contains("\"discovered\"")
+                .doesNotContain("\"data\"");
     }
 
     @Test
@@ -252,9 +255,11 @@ class CommandEndToEndTest {
         assertThat(runCommand("segment", "delete", "--all", "--dry-run").getText())
                 .contains(name)
                 .doesNotContain(internalName);
-        assertThat(runCommand("segment", "delete", "--prefix=kafka", "--dry-run").getText())
+        assertThat(runCommand("segment", "delete", "--prefix=kafka", "--dry-run")
+                        .getText())
                 .doesNotContain(internalName);
-        assertThat(runCommand("segment", "delete", "--prefix=kafka-internal/", "--yes").getText())
+        assertThat(runCommand("segment", "delete", "--prefix=kafka-internal/", "--yes")
+                        .getText())
                 .contains(internalName);
     }
 

@@ -39,7 +39,8 @@ final class PrefixEventPrinter implements PrefixListener {
      *
      * @param beforeFirstData runs before the first data line of each container
      */
-    PrefixEventPrinter(OutputStream output, boolean keepGoing, Consumer<PrefixEventPrinter> beforeFirstData) throws IOException {
+    PrefixEventPrinter(OutputStream output, boolean keepGoing, Consumer<PrefixEventPrinter> beforeFirstData)
+            throws IOException {
         this.beforeFirstData = beforeFirstData;
         this.keepGoing = keepGoing;
         json = new JsonFactory().createGenerator(output).setRootValueSeparator(null);

@@ -93,7 +93,8 @@ final class SubscribeCommand implements Callable<Integer> {
             // An unwritable file must fail the command before it prints anything.
             savePosition(start);
             var started = new CompletableFuture<PrefixSubscription>();
-            // A container that the file has at its end would start at its later lengths after a crash, and so skip bytes.
+            // A container that the file has at its end would start at its later lengths after a crash, and so skip
+            // bytes.
             var printer = new PrefixEventPrinter(
                     StandardOutput.openStream(), keepGoing, current -> saveProgress(started.join(), current));
             try (PrefixSubscription subscription = client.subscribePrefix(start, printer)) {

@@ -188,8 +188,7 @@ final class PrefixLoader {
     /** A segment that was created after the consumer's first session starts at 0, so that its truncation is reported. */
     private void startUnknown(int index, long nextSerial) {
         boolean isResumed = start.discoveryMark() != 0;
-        if (cursors.hasFlag(index, SegmentCursors.DELETED)
-                && (!isResumed || isFinished(index, nextSerial))) {
+        if (cursors.hasFlag(index, SegmentCursors.DELETED) && (!isResumed || isFinished(index, nextSerial))) {
             cursors.remove(index);
         } else if (isResumed) {
             cursors.setNextOffset(index, 0);
