@@ -38,3 +38,8 @@ Throughput does not decay, but its noise is far above the 10% that was the targe
 and 132 MB/s with its compaction. A node that is bound by its CPU can therefore keep either its peak or its pace. It keeps its peak until the [backlog](compaction-backlog.md) slows the writers.
 
 An earlier run with appends of 1 KiB measured only its generator, whose heap reached 35 GB.
+
+## Lines
+
+Main sources, added and removed: [eviction](evictable-log.md) 644 and 323, credits and fair queues 375 and 117, [deadlines](deadlines.md) 345 and 87,
+and the [recovery from an outage](outage-recovery.md) 151 and 19. `TakeoverBudget` lost 101 lines, but the whole grew.
