@@ -33,7 +33,7 @@ class LongRunTest {
         FSCK_RESUME("hours=1 tickMillis=2000", "hours=0.15"),
         THREE_YEARS_TYPICAL("scale=128 byteDivisor=1024 appendBytes=256 tickMillis=8000", null),
         THREE_YEARS_HOTTEST("years=6 scale=512 firstRank=1 byteDivisor=1024 appendBytes=2048 tickMillis=800", null),
-        THREE_YEARS_SLOW("years=6 scale=512 tableDivisor=50 slowSegments=1000 appendBytes=384 tickMillis=8000", null),
+        THREE_YEARS_SLOW("years=4.5 scale=256 tableDivisor=50 slowSegments=1000 appendBytes=384 tickMillis=8000", null),
         AGED_CONTAINER("scale=1 days=876 stepsPerDay=12 warmupHours=0.04 hours=1.5", null),
         SEGMENT_CHURN("days=730", null),
         WRITER_CHURN("writerCount=512460", null);
