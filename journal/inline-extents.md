@@ -47,7 +47,7 @@ Segment and writer rows take about 135 bytes for each segment and checkpoint, wh
 | 1 MiB, with extent rows and checkpoints after 15 s | 8 rising to 18 |
 | Half of the previous merge of level 0 | 3.1 to 5.8 |
 | Equal to it | 3.8 to 5.5, and 1.7 once it had escaped from the cycle below |
-| **Twice that** | See the runs |
+| **Twice that** | 1.9 in the first ten minutes, and 2.9 over 52 |
 
 **The wrong guess** was that a fraction of level 0 suffices, since its chunks overwrite each other. But an empty level 1 is merged after one checkpoint, whose rows are all distinct. The output then exceeded the capacity, moved down, and left the level empty again.
 
@@ -66,6 +66,30 @@ and their p99 from 375 to 523 ms to 317 to 447, for 4% fewer log PUTs. CPU time 
 
 Loading a page once its own misses reach a sixteenth of it bounds the amplification, but a consumer that catches up on extents of 200 bytes would make 370 GETs for each page. So hits also earn credit, which pays for the next pages at their second miss.
 Sparse readers earn none.
+
+## Runs
+
+All runs shared four cores with up to three other clusters, on a machine with a load average of 40 to 100. Except where a section above says so, the changes were not measured one by one.
+
+| Run | Cores | Write amplification | Median of the p99 of 30 s intervals, ms |
+|---|---|---|---|
+| Before, minutes 2 to 6 | 1.19 | 8.1, rising | 523 |
+| Without the wait for queued appends, minutes 3 to 52 | 0.49 | 4.5 | 563 |
+| With it, and a pack age of 8 minutes, minutes 2 to 14 | 0.60; 1.1 while 200,000 chunks were written in 3.5 minutes | 4.6 | 477; about 300 without background work |
+
+- **A write amplification of 4 is out of reach with hourly chunks.** The log takes 1.28, and packs, merged packs and chunks 1 each, before any table.
+- **The longer checkpoint delay slows takeovers.** In two simultaneous restarts, they took 2.5 s on average with it, and 1.9 s without. Table writes were about 2.7 against 3.6 MB/s.
+  It stayed because an hour otherwise has 240 checkpoints, whose merged and unmerged packs can exceed 30. Two further restarts, at a load average of 166, took up to 71 s in both builds and show nothing.
+- **Reads.** 1.1 MB from 500 segments fetched 21.9 MB from an idle node, and 52 MB in a run whose window included a table merge.
+- **The first long simulation failed.** With years 512 times shorter, objects grew by 11% between its last two days, against a limit of 5%. Four points were the permanent objects of its own takeovers, and the rest
+  reversed a fall of the day before. With years 256 times shorter, and so half as many takeovers a day, the same limits hold.
+
+## Remains
+
+- **The node can fall into a slow state.** Waiting appends pin their loaded rows, `HeapMonitor` then shrinks the block cache, and each load needs GETs. With 200,000 segments that followed restarts and a shortage of CPU time,
+  and ended by itself. With 600,000, appends timed out after three minutes, as before. Table merges were no longer the limit.
+- Each checkpoint still rewrites the row of every active segment and writer.
+- A slow segment still gets a chunk every hour, which is 55 PUTs a second for this node. A second level of merged packs would save most of them.
 
 ## Found on the way
 
