@@ -62,3 +62,23 @@ Each needs a fault of the store's objects and one of ZooKeeper. These changes ar
 - **The wait is free for other takeovers.** It held their admission, and seed 31 exceeded 3 s with three containers on a small budget.
 - **`OutageRecoveryTest` showed a regression.** Of 60 seeds, 11 exceeded its bound both before and after. In two traces, the write rate of one node stayed near 50 a second while another had 150 to 200.
   A turn of their own for the PUTs of takeovers did not remove that tail (2 of 24 seeds), and was dropped.
+
+## A lost member and an empty ZooKeeper
+
+A model tester delayed one log bucket for 1.5 s, and then destroyed all nodes, ZooKeeper's data and a second bucket. None of six containers opened until it ran `bucket replace`, and nothing named the cause.
+No data was lost. The takeover now logs the bucket and the command; `cluster status` still shows no cause. The wait stays: without it, a silent loss of the last slots in the surviving member would
+drop acknowledged bytes unreported (`WriteSetTest.takeoverWaitsForTheMemberThatHasTheLastCopy`). Before write sets, this case opened by itself.
+
+## The tail of `zonal-log`
+
+One simulated node had eight containers, small appends every 7 ms, the emulator's latency profiles, and a witness with a write interval of 5 ms. It has no CPU or transfer time. This is one seed.
+
+| Phase | p50, ms | p99, ms |
+|---|---:|---:|
+| Three log buckets | 27 | 52 |
+| The first 2 s without one | 28 | 198 |
+| The rest of the outage | 26 | 49 |
+
+Nearly every append of the first 0.33 s of the outage took over 70 ms, and at most 228: it waited for the third copy and for a journal record, until the write set had shrunk. That is 0.55% of a run of 60 s.
+Takeovers took about 860 ms, of which about 450 were an idle wait. The epoch evidently had the lease of 500 ms, not 120. We infer that its claimant had not yet measured a GET in the log's buckets;
+whether real nodes do the same is not checked.

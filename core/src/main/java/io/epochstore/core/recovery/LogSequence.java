@@ -25,9 +25,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A log: pipelined, replayed from the log start that the journal gives, and stored in one or three buckets. Thread-safe. */
 final class LogSequence implements SlotSequence<StoredLogHeader> {
+    private static final Logger LOG = LoggerFactory.getLogger(LogSequence.class);
+
     private final LogHeaderLoader loader;
     private final ContainerStore store;
     private final JournalState firstVersion;
@@ -38,6 +42,9 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
     private final Map<Long, List<LogKey>> observedCopies = new ConcurrentHashMap<>();
 
     private final Set<Long> offsetsReadAsCommitted = ConcurrentHashMap.newKeySet();
+
+    /** The unreachable members of the write set that a warning has named. */
+    private final Set<Integer> reportedMembers = ConcurrentHashMap.newKeySet();
 
     /** The buckets in which seals end the log: all, or the two of the sealed journal's write set. */
     private volatile List<Integer> sealBuckets;
@@ -112,6 +119,7 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
         List<LogKey> members = firstVersion.listLogCopies(0).getFirst().listCopies(sealBuckets);
         int majority = LogQuorum.computeMajority(members.size());
         if (isReduced) {
+            warnOfUnreachableMembers();
             loader.getQuorum().createFenceInMembers(members, fences);
         } else if (listRemainingLeases(members).size() < majority) {
             createFence();
@@ -135,6 +143,22 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
                         .allMatch(bucket -> buckets.getRecord().getState(bucket) == BucketRecord.State.ACTIVE)
                 && (members.stream().allMatch(buckets::isReachable) || !isEndWitnessed.getAsBoolean());
         return needsMembers ? members : version.placement().logBuckets();
+    }
+
+    /** The outage of one log bucket otherwise stops nothing, so its own warning does not explain this wait. */
+    private void warnOfUnreachableMembers() {
+        for (int bucket : sealBuckets) {
+            if (!store.buckets().isReachable(bucket) && reportedMembers.add(bucket)) {
+                LOG.warn(
+                        "The takeover of container {} waits for the unreachable log bucket {}: the last commits were"
+                                + " confirmed only by buckets {}, and ZooKeeper cannot confirm the end of the log."
+                                + " If that bucket is lost, run 'epochstore bucket replace {} URI --lost'",
+                        store.containerId(),
+                        bucket,
+                        sealBuckets,
+                        bucket);
+            }
+        }
     }
 
     private List<Duration> listRemainingLeases(List<LogKey> copies) {
