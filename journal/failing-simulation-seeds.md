@@ -32,6 +32,16 @@ At a4f16386, seed 567 reported a corrupt epoch record 12 s after its fault had e
 loop belonged to one attempt, and the new eviction of stalled takeovers replaces the attempt. The loop now belongs to the reported damage, and the seed passes with only that change.
 No scenario test covers it.
 
+At 0d8c32d0, seed 1013 of 3,000 had a fault-free takeover of 3.43 s. This is open. Traces of other seeds show that the wait for a lease holds no admission, but that the log's end is probed both before and after it,
+with about 80 to 120 GETs each time, and that the last of three serial takeovers has nothing to overlap its wait with. The table has the slowest fault-free takeover of each of 150 seeds, with three containers,
+three log buckets, a witness, 16 to 18 connections for each bucket and a takeover budget of 0.3 to 2 MB. Both changes lower the median, but neither removes the tail, so neither was kept. The outliers are not explained.
+
+| Variant | p50, s | p90, s | Maximum, s | Over 3 s |
+|---|---:|---:|---:|---:|
+| Unchanged | 2.03 | 2.47 | 3.04 | 1 |
+| Before the wait, read only slots that are proven committed | 1.73 | 2.31 | 3.33 | 2 |
+| After the wait, read one slot unless the owner has written; this detects fewer losses | 1.87 | 2.28 | 3.95 | 1 |
+
 ## The cluster simulation
 
 At 3b4faa7b, seed 776 of 1,000 failed `StallsAreBounded` with a call of 11.4 s. A container had stalled for 6 s on a node whose log PUTs failed, and was failed over.
