@@ -152,7 +152,7 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
                 LOG.warn(
                         "The takeover of container {} waits for the unreachable log bucket {}: the last commits were"
                                 + " confirmed only by buckets {}, and ZooKeeper cannot confirm the end of the log."
-                                + " If that bucket is lost, run 'epochstore bucket replace {} URI --lost'",
+                                + " If that bucket is lost, run 'epochstore bucket replace {} URI'",
                         store.containerId(),
                         bucket,
                         sealBuckets,
