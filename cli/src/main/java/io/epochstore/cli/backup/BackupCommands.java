@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstore.cli.recovery.RepositoryOption;
 import io.epochstore.backup.BackupCreator;
 import io.epochstore.backup.BackupVerifier;
 import io.epochstore.backup.Follower;

@@ -2,6 +2,7 @@ package io.epochstore.cli.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.cli.recovery.RepositoryOption;
 import io.epochstore.cli.client.ConnectionOptions;
 import io.epochstore.cli.config.BucketSafetyOption;
 import io.epochstore.cli.output.ResultPrinter;

@@ -2,6 +2,7 @@ package io.epochstore.cli.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.cli.recovery.KafkaTopicRecovery;
 import io.epochstore.backup.SegmentRestore;
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;

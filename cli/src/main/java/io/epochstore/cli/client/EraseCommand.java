@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import io.epochstore.cli.backup.BackupSearch;
+import io.epochstore.cli.recovery.BackupSearch;
 import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.client.EpochstoreClient;

@@ -3,7 +3,7 @@ package io.epochstore.cli.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import io.epochstore.cli.backup.KafkaTopicRecovery;
+import io.epochstore.cli.recovery.KafkaTopicRecovery;
 import io.epochstore.cli.config.Quantities;
 import io.epochstore.cli.config.SegmentName;
 import io.epochstore.cli.output.CommandFailedException;

@@ -1,4 +1,4 @@
-package io.epochstore.cli.backup;
+package io.epochstore.cli.recovery;
 
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;

@@ -1,4 +1,4 @@
-package io.epochstore.cli.backup;
+package io.epochstore.cli.recovery;
 
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;

@@ -1,4 +1,4 @@
-package io.epochstore.cli.backup;
+package io.epochstore.cli.recovery;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import picocli.CommandLine.Option;
 
 /** The option that locates a backup repository. */
-final class RepositoryOption {
+public final class RepositoryOption {
     @Option(
             names = "--repository",
             required = true,
@@ -29,19 +29,19 @@ final class RepositoryOption {
         return option;
     }
 
-    StoreUri parseUri() {
+    public StoreUri parseUri() {
         List<StoreUri> uris = StoreUri.parseList(uri);
         checkArgument(uris.size() == 1, "--repository must be one URI, but lists %s", uris.size());
         return uris.getFirst();
     }
 
     /** Makes no request. */
-    S3Stores openBucket(Environment environment) {
+    public S3Stores openBucket(Environment environment) {
         return S3Stores.open(List.of(parseUri()), environment, ByteBufAllocator.DEFAULT, "backup");
     }
 
     /** Runs {@code action} on the existing repository. */
-    void useRepository(Consumer<Repository> action) {
+    public void useRepository(Consumer<Repository> action) {
         Environment environment = SystemEnvironment.create();
         try (S3Stores bucket = openBucket(environment)) {
             action.accept(Repository.open(bucket.getRetryingStore(), environment)
