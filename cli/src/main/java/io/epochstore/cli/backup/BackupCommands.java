@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.epochstore.cli.recovery.RepositoryOption;
 import io.epochstore.backup.BackupCreator;
 import io.epochstore.backup.BackupVerifier;
 import io.epochstore.backup.Follower;
@@ -22,6 +21,7 @@ import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.cli.output.TextTable;
+import io.epochstore.cli.recovery.RepositoryOption;
 import io.epochstore.cli.store.ClusterStore;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.objectstore.s3.S3Stores;

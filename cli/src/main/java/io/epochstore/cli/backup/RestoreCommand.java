@@ -2,10 +2,10 @@ package io.epochstore.cli.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstore.cli.recovery.RepositoryOption;
 import io.epochstore.cli.client.ConnectionOptions;
 import io.epochstore.cli.config.BucketSafetyOption;
 import io.epochstore.cli.output.ResultPrinter;
+import io.epochstore.cli.recovery.RepositoryOption;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;

@@ -2,7 +2,6 @@ package io.epochstore.cli.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstore.cli.recovery.KafkaTopicRecovery;
 import io.epochstore.backup.SegmentRestore;
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
@@ -11,6 +10,7 @@ import io.epochstore.cli.client.ConnectionOptions;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;
+import io.epochstore.cli.recovery.KafkaTopicRecovery;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.metadata.MetadataView;

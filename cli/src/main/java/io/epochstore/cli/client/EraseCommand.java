@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import io.epochstore.cli.recovery.BackupSearch;
 import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.cli.output.ResultPrinter;
+import io.epochstore.cli.recovery.BackupSearch;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RemovalClient;
 import io.epochstore.client.SegmentSelector;

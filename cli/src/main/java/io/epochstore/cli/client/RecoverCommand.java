@@ -3,7 +3,6 @@ package io.epochstore.cli.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import io.epochstore.cli.recovery.KafkaTopicRecovery;
 import io.epochstore.cli.config.Quantities;
 import io.epochstore.cli.config.SegmentName;
 import io.epochstore.cli.output.CommandFailedException;
@@ -12,6 +11,7 @@ import io.epochstore.cli.output.FailureTally;
 import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.cli.output.TextTable;
+import io.epochstore.cli.recovery.KafkaTopicRecovery;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RecoverableSegment;
 import io.epochstore.client.SegmentInfo;

@@ -36,6 +36,9 @@ final class HeldSegmentsLoseNothing implements Invariant {
                         hold);
             }
             List<Map<Long, Long>> listings = history.getEvents(History.RecoverableListed.class).stream()
+                    // An abandoned request of an earlier hold can still list another prefix or container.
+                    .filter(listing -> listing.containerId() == hold.containerId()
+                            && listing.prefix().equals(hold.prefix()))
                     .filter(listing -> isWithin.test(listing.span()))
                     .map(History.RecoverableListed::startOffsets)
                     .distinct()

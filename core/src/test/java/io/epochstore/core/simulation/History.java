@@ -146,7 +146,8 @@ final class History {
     record Held(int containerId, String prefix, long startTick, long endTick) implements Event {}
 
     /** The first retained or recoverable offset of each recoverable segment under a prefix. */
-    record RecoverableListed(int containerId, Map<Long, Long> startOffsets, Span span) implements Event {}
+    record RecoverableListed(int containerId, String prefix, Map<Long, Long> startOffsets, Span span)
+            implements Event {}
 
     /** A byte that was retained at {@code retainedMillis}, and that a client then removed, was not recoverable. */
     record RecoveryRefused(long segmentId, long offset, long retainedMillis, long graceMillis, Span span)

@@ -176,7 +176,8 @@ record ProtectionClient(RunContext run, RequestRouter router) {
             context.callContainer(container -> container.getRemovals().listRecoverable(prefix, 0))
                     .items()
                     .forEach(segment -> startOffsets.put(segment.segmentId(), segment.startOffset()));
-            run.history().addEvent(new History.RecoverableListed(containerId, startOffsets, context.finishSpan()));
+            run.history()
+                    .addEvent(new History.RecoverableListed(containerId, prefix, startOffsets, context.finishSpan()));
         });
     }
 

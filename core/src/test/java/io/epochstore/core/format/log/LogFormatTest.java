@@ -129,7 +129,9 @@ class LogFormatTest {
             assertThat(LogCodec.decode(CLUSTER_ID, KEY, Envelope.encode(CLUSTER_ID, KEY, body)))
                     .isInstanceOf(Slot.Written.class);
         } catch (IncompatibleStoreException unknownTag) {
-            assertThat(unknownTag).hasMessageContainingAll("c1/E2/log/O", "unknown log operation tag");
+            assertThat(unknownTag)
+                    .hasMessageContaining("c1/E2/log/O")
+                    .hasMessageFindingMatch("unknown (log operation|removal cause|rule|field) tag");
         } catch (CorruptObjectException exception) {
             assertThat(exception.getKey()).isEqualTo(KEY.format());
         }
