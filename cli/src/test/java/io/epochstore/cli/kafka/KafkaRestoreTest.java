@@ -8,6 +8,7 @@ import com.google.common.io.Resources;
 import io.epochstore.cli.Main;
 import io.epochstore.cli.RunningCluster;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.objectstore.s3.StoreUri;
 import java.io.IOException;
@@ -39,6 +40,7 @@ class KafkaRestoreTest {
             clients.produceRecords(partitions, 10);
             clients.commitOffset("group", partitions.get(0), 4);
             clients.commitOffset("group", partitions.get(1), 15);
+            clients.commitOffset("idle", partitions.get(1), 15);
             TopicPartition idempotent =
                     clients.createTopic("idempotent", 1, Map.of()).getFirst();
             StoreUri store = StoreUri.parse(processes.getStoreUri());
@@ -75,6 +77,24 @@ class KafkaRestoreTest {
                 member.commitSync();
             }
             assertThat(clients.readCommittedOffsets("group").values()).containsExactly(20L, 20L);
+
+            Map<TopicPartition, Long> loweredOffsets = Map.of(partitions.get(1), 10L);
+            assertThat(clients.readCommittedOffsets("idle")).isEqualTo(loweredOffsets);
+            runCommand(
+                    "backup",
+                    "create",
+                    repository,
+                    "--store=" + store.appendPrefix("restored/"),
+                    "--server=" + address);
+            processes.killNodes();
+            runCommand("restore", repository, "--store=" + store.appendPrefix("second/"));
+            processes.getZooKeeper().restartEmpty();
+            processes.setNodeStoreUri(store.appendPrefix("second/").toString());
+            processes.startNodes();
+            Map<TopicPartition, Long> secondOffsets = clients.readCommittedOffsets("idle");
+            KnownBug.expectFailure(
+                    "bug-second-restore-raises-group-offset",
+                    () -> assertThat(secondOffsets).isEqualTo(loweredOffsets));
         }
     }
 
@@ -127,6 +147,16 @@ class KafkaRestoreTest {
                         .containsExactlyInAnyOrder(0L, 1L, 2L, 3L, 0L, 1L, 2L, 3L);
             }
             assertThat(clients.readCommittedOffsets("group")).isEqualTo(Map.of(partitions.getLast(), 2L));
+
+            TopicPartition written = clients.createTopic("sparse", 2, Map.of()).getFirst();
+            clients.produceRecords(List.of(written), 1);
+            try (Admin admin = clients.createAdmin()) {
+                admin.deleteTopics(List.of(written.topic())).all().get();
+                runCommand("segment", "recover", "--prefix=kafka/" + written.topic() + "/", server);
+                KnownBug.expectFailure(
+                        "bug-empty-partition-blocks-recovery",
+                        () -> assertThat(admin.listTopics().names().get()).contains(written.topic()));
+            }
         }
     }
 

@@ -1,0 +1,7 @@
+# A second restore raises an idle group's offset (open)
+
+- **Found by** an independent model tester of consumers, on real processes.
+- **Symptom:** a backup has offset 100 and 50 records, and the restored cluster returns 50. After 100 more records, a backup and another restore, it returns 100, so the group skips 50 records.
+  The group must not have committed that partition between the restores.
+- **Cause:** each `OffsetFetch` computes the lowered offset from `PartitionOrigin`, which describes only the latest segment id. Nothing stores the result.
+- **Test:** `KafkaRestoreTest.groupsAndProducersContinueAfterRestoreOfCluster`, an expected failure.
