@@ -8,12 +8,14 @@ import io.epochstore.protocol.v1.BeginImportRequest;
 import io.epochstore.protocol.v1.BeginImportResponse;
 import io.epochstore.protocol.v1.DrainNodeRequest;
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.GetClusterStatusRequest;
 import io.epochstore.protocol.v1.GetClusterStatusResponse;
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
 import io.epochstore.protocol.v1.ImportMetadataRequest;
 import io.epochstore.protocol.v1.MoveContainerRequest;
 import io.epochstore.protocol.v1.MoveContainerResponse;
+import io.epochstore.protocol.v1.NodeDescription;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.ReportReplicaLagRequest;
 import io.epochstore.protocol.v1.Route;
@@ -23,6 +25,7 @@ import io.epochstore.protocol.v1.UndrainNodeRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -91,8 +94,7 @@ public final class AdminClient {
     /** Returns the report of the node at {@code address}, with a timeout of 2 seconds. */
     public CompletableFuture<NodeReport> getNodeStatus(String address) {
         ClientConfig.validateAddress(address);
-        Destination node = new Destination();
-        node.setAddress(address);
+        Destination node = createFixedDestination(address);
         return sendRequest(() -> node, GET_NODE_STATUS, GetNodeStatusRequest.getDefaultInstance(), NODE_STATUS_TIMEOUT);
     }
 
@@ -126,11 +128,19 @@ public final class AdminClient {
 
     /** Drains {@code nodeIds} together, so that no container moves from one of them to another. */
     public CompletableFuture<Void> drainNodes(List<String> nodeIds) {
+        return nodeIds.size() <= 1
+                ? sendDrains(anyNode, nodeIds)
+                : getClusterStatus()
+                        .thenCompose(
+                                status -> sendDrains(findUpgradedNode(status).orElse(anyNode), nodeIds));
+    }
+
+    private CompletableFuture<Void> sendDrains(Destination destination, List<String> nodeIds) {
         DrainNodeRequest.Builder request = DrainNodeRequest.newBuilder().addAllBatchNodeIds(nodeIds);
         CompletableFuture<?>[] drains = nodeIds.stream()
                 .map(nodeId -> UnaryOperation.send(
                         dispatcher,
-                        () -> anyNode,
+                        () -> destination,
                         DRAIN,
                         request.setNodeId(nodeId).build(),
                         maintenanceTimeout))
@@ -138,11 +148,41 @@ public final class AdminClient {
         return dispatcher.getLoop().getCallbacks().toCallbackFuture(CompletableFuture.allOf(drains));
     }
 
-    /** Lets a drained node receive containers again. */
+    /** Lets a drained node receive containers again. Fails with {@code NODE_UNSUITABLE} if all nodes have format 6 or lower. */
     public CompletableFuture<Void> undrainNode(String nodeId) {
         UndrainNodeRequest request =
                 UndrainNodeRequest.newBuilder().setNodeId(nodeId).build();
-        return sendCommand(() -> anyNode, UNDRAIN, request, requestTimeout);
+        return getClusterStatus().thenCompose(status -> {
+            Destination destination = findUpgradedNode(status)
+                    .orElseThrow(() -> new RequestRefusedException(
+                            ErrorReason.NODE_UNSUITABLE,
+                            "an undrain needs a node of format 7 or later; restart node " + nodeId + " instead"));
+            return sendCommand(() -> destination, UNDRAIN, request, requestTimeout);
+        });
+    }
+
+    /**
+     * Returns a node that implements batches and undrains, or empty if there is none. Nodes of format 6 or lower do not, and report
+     * no format. Without a report of a newer node, {@link #anyNode} may still be one unless all nodes have reported.
+     */
+    private Optional<Destination> findUpgradedNode(ClusterStatus status) {
+        Map<String, NodeReport> reports = status.nodeReports();
+        if (reports.values().stream().allMatch(report -> report.getFormatVersion() > 0)) {
+            return Optional.of(anyNode);
+        }
+        for (NodeDescription node : status.topology().getNodesList()) {
+            NodeReport report = reports.get(node.getNodeId());
+            if (report != null && report.getFormatVersion() > 0) {
+                return Optional.of(createFixedDestination(node.getAddress()));
+            }
+        }
+        return reports.size() < status.topology().getNodesCount() ? Optional.of(anyNode) : Optional.empty();
+    }
+
+    private static Destination createFixedDestination(String address) {
+        Destination node = new Destination();
+        node.setAddress(address);
+        return node;
     }
 
     /** Pauses or resumes truncation by retention policies in the whole cluster. */

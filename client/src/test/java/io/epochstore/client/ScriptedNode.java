@@ -17,8 +17,12 @@ import io.epochstore.protocol.v1.CreateSegmentRequest;
 import io.epochstore.protocol.v1.DrainNodeRequest;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.GetClusterStatusRequest;
+import io.epochstore.protocol.v1.GetClusterStatusResponse;
+import io.epochstore.protocol.v1.GetNodeStatusRequest;
 import io.epochstore.protocol.v1.ListSegmentsRequest;
 import io.epochstore.protocol.v1.ListSegmentsResponse;
+import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.OpenWriterResponse;
 import io.epochstore.protocol.v1.PingRequest;
@@ -40,6 +44,7 @@ import io.epochstore.protocol.v1.SetRetentionRequest;
 import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.TruncateSegmentRequest;
+import io.epochstore.protocol.v1.UndrainNodeRequest;
 import io.epochstore.protocol.v1.WatchRoutesRequest;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -86,6 +91,10 @@ final class ScriptedNode implements AutoCloseable {
     /** The status with which each new call ends at once, unless it is {@code OK}. */
     volatile Status callStatus = Status.OK;
 
+    /** The stored format in this node's report. With 0, it has format 6 or lower, and lacks {@code UndrainNode}. */
+    volatile int formatVersion;
+
+    private final GetClusterStatusResponse.Builder topology = GetClusterStatusResponse.newBuilder();
     private final List<Exchange<WatchRoutesRequest, RoutingUpdate>> watches = new ArrayList<>();
     private final RoutingUpdate.Builder routes = RoutingUpdate.newBuilder().setContainerCount(CONTAINER_COUNT);
     private final AtomicBoolean nextAppendStreamBlocked = new AtomicBoolean();
@@ -124,6 +133,7 @@ final class ScriptedNode implements AutoCloseable {
 
     synchronized void addMember(ScriptedNode node) {
         routes.addNodeAddresses(node.getAddress());
+        topology.addNodesBuilder().setNodeId(node.getNodeId()).setAddress(node.getAddress());
     }
 
     synchronized void publishRoute(Route route) {
@@ -290,6 +300,32 @@ final class ScriptedNode implements AutoCloseable {
         @Override
         public void drainNode(DrainNodeRequest request, StreamObserver<AdminResponse> responses) {
             queueRequests(drains, responses).onNext(request);
+        }
+
+        @Override
+        public void undrainNode(UndrainNodeRequest request, StreamObserver<AdminResponse> responses) {
+            if (formatVersion == 0) {
+                super.undrainNode(request, responses);
+            } else {
+                new Exchange<>(request, ignoreCancellation(responses)).complete(AdminResponse.getDefaultInstance());
+            }
+        }
+
+        @Override
+        public void getClusterStatus(
+                GetClusterStatusRequest request, StreamObserver<GetClusterStatusResponse> responses) {
+            synchronized (ScriptedNode.this) {
+                new Exchange<>(request, ignoreCancellation(responses)).complete(topology.build());
+            }
+        }
+
+        @Override
+        public void getNodeStatus(GetNodeStatusRequest request, StreamObserver<NodeReport> responses) {
+            new Exchange<>(request, ignoreCancellation(responses))
+                    .complete(NodeReport.newBuilder()
+                            .setNodeId(getNodeId())
+                            .setFormatVersion(formatVersion)
+                            .build());
         }
     }
 
