@@ -92,9 +92,7 @@ class KafkaRestoreTest {
             processes.setNodeStoreUri(store.appendPrefix("second/").toString());
             processes.startNodes();
             Map<TopicPartition, Long> secondOffsets = clients.readCommittedOffsets("idle");
-            KnownBug.expectFailure(
-                    "bug-second-restore-raises-group-offset",
-                    () -> assertThat(secondOffsets).isEqualTo(loweredOffsets));
+            assertThat(secondOffsets).isEqualTo(loweredOffsets);
         }
     }
 

@@ -38,18 +38,16 @@ public record CommittedOffset(
 
     /**
      * Returns the offset at which the group continues. A backup can have this commit without the records that it covers. Their offsets
-     * are reused after the restore, so the group continues where the restored records end.
+     * are reused after the restore, so the group continues where the records of the first later restore end.
      */
     public long getResumeOffset(Topic topic, Supplier<PartitionEnds.End> getEnd) {
         if (!precedesRestore(topic)) {
             return offset;
         }
         PartitionEnds.End end = getEnd.get();
-        return Math.min(
-                offset,
-                end.origin()
-                        .filter(origin -> origin.timeMillis() > commitTimeMillis)
-                        .map(PartitionOrigin::firstOffset)
-                        .orElse(end.endOffset()));
+        return end.origins().stream()
+                .filter(origin -> origin.timeMillis() > commitTimeMillis)
+                .mapToLong(PartitionOrigin::firstOffset)
+                .reduce(Math.min(offset, end.endOffset()), Math::min);
     }
 }

@@ -33,9 +33,9 @@ import org.jspecify.annotations.Nullable;
  * could misdirect one, such as an offset out of range, rests on {@link #readState}.
  */
 public final class Partition {
-    /** The attributes of the {@link PartitionTail} and the {@link PartitionOrigin}. */
+    /** The attributes of the {@link PartitionTail} and the {@link PartitionOrigins}. */
     static final AttributeRange STATE_RANGE =
-            new AttributeRange(PartitionTail.KEY.namespace(), PartitionTail.KEY.index(), PartitionOrigin.KEY.index());
+            new AttributeRange(PartitionTail.KEY.namespace(), PartitionTail.KEY.index(), PartitionOrigins.KEY.index());
 
     static final int STATE_ATTRIBUTE_COUNT = 2;
 
@@ -62,14 +62,13 @@ public final class Partition {
     /**
      * The segment and the tail at one instant.
      *
-     * @param origin empty if nothing was appended under {@code segmentId}
      * @param endProved false if a repair has suspended the segment, or if its length is not the end of its last batch
      */
     public record State(
             long segmentId,
             long startPosition,
             PartitionTail tail,
-            Optional<PartitionOrigin> origin,
+            PartitionOrigins origins,
             boolean endProved) {
         static State decode(AttributeScan scan) {
             SegmentInfo segment = scan.segment();
@@ -80,8 +79,13 @@ public final class Partition {
                     segment.segmentId(),
                     segment.startOffset(),
                     tail,
-                    PartitionOrigin.findIn(values, segment.segmentId()),
+                    PartitionOrigins.findIn(values),
                     !segment.suspended() && segment.length() == tail.endPosition());
+        }
+
+        /** Returns empty if nothing was appended under {@code segmentId}. */
+        Optional<PartitionOrigin> findOrigin() {
+            return origins.findCurrent(segmentId);
         }
     }
 

@@ -9,6 +9,7 @@ import io.epochstore.protocol.v1.AttributeEntry;
 import io.epochstore.protocol.v1.AttributeInterval;
 import io.epochstore.protocol.v1.ScanAttributesRequest;
 import io.grpc.Deadline;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -19,9 +20,9 @@ public interface PartitionEnds {
     /**
      * The end of a partition.
      *
-     * @param origin empty if nothing was appended under the segment's current id
+     * @param origins those of all ids under which the segment got an append
      */
-    record End(long endOffset, Optional<PartitionOrigin> origin) {}
+    record End(long endOffset, List<PartitionOrigin> origins) {}
 
     End readEnd(Topic topic, int partitionIndex, Deadline deadline);
 
@@ -46,6 +47,6 @@ public interface PartitionEnds {
                 .collect(Collectors.toMap(
                         AttributeEntry::getIndex,
                         entry -> AttributeValue.wrap(entry.getValue().toByteArray())));
-        return new End(PartitionTail.findIn(values).endOffset(), PartitionOrigin.findIn(values, segmentId));
+        return new End(PartitionTail.findIn(values).endOffset(), PartitionOrigins.findIn(values).origins());
     }
 }

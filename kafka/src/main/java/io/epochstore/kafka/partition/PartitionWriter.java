@@ -255,7 +255,7 @@ public final class PartitionWriter {
             }
             Optional<ApiException> violation = state.findViolation(
                     batch,
-                    current.state.origin().map(PartitionOrigin::firstOffset).orElse(receipt.baseOffset()),
+                    current.state.findOrigin().map(PartitionOrigin::firstOffset).orElse(receipt.baseOffset()),
                     pending.isOldest);
             if (violation.isPresent()) {
                 return confirmRefusal(current, batch.getProducerId(), state, violation.get());
@@ -288,14 +288,14 @@ public final class PartitionWriter {
     private CompletableFuture<?> submitAppend(Generation current, BatchView batch, List<AttributeUpdate.Put> puts) {
         Partition.State previous = current.state;
         PartitionTail tail = previous.tail().appendBatch(batch, puts);
-        PartitionOrigin origin = previous.origin()
-                .orElseGet(() -> new PartitionOrigin(
-                        previous.segmentId(), previous.tail().endOffset(), clock.currentTimeMillis()));
-        if (previous.origin().isEmpty()) {
-            puts.add(origin.toPut());
+        PartitionOrigins origins = previous.origins();
+        if (previous.findOrigin().isEmpty()) {
+            origins = origins.addLatest(new PartitionOrigin(
+                    previous.segmentId(), previous.tail().endOffset(), clock.currentTimeMillis()));
+            puts.add(origins.toPut());
         }
         var next = new Partition.State(
-                previous.segmentId(), previous.startPosition(), tail, Optional.of(origin), /* endProved= */ true);
+                previous.segmentId(), previous.startPosition(), tail, origins, /* endProved= */ true);
         batch.assignBaseOffset(previous.tail().endOffset());
         current.state = next;
         current.lastAppend = current.appender

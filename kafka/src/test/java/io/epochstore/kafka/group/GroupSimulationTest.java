@@ -227,7 +227,7 @@ class GroupSimulationTest {
             var reader = new GroupMonitor.ClusterReader(
                     () -> List.of(node.container()),
                     (_, _) -> topic.get(),
-                    (_, _, _) -> new PartitionEnds.End(100, Optional.empty()));
+                    (_, _, _) -> new PartitionEnds.End(100, List.of()));
             try (var monitor = new GroupMonitor(node.groups(), reader, metrics)) {
                 monitor.start();
                 scheduler.sleep(Duration.ofHours(1));
@@ -264,7 +264,7 @@ class GroupSimulationTest {
         var committed = new CommittedOffset(
                 new TopicPartition(TOPIC.name(), 0), new Uuid(TOPIC.serial(), catalogId), offset, -1, "", timeMillis);
         var end = new PartitionEnds.End(
-                100, Optional.ofNullable(firstOffset).map(first -> new PartitionOrigin(9, first, 2000)));
+                100, Optional.ofNullable(firstOffset).map(first -> new PartitionOrigin(9, first, 2000)).stream().toList());
         assertThat(committed.getResumeOffset(TOPIC, () -> end)).isEqualTo(expected);
     }
 
