@@ -42,6 +42,9 @@ three log buckets, a witness, 16 to 18 connections for each bucket and a takeove
 | Before the wait, read only slots that are proven committed | 1.73 | 2.31 | 3.33 | 2 |
 | After the wait, read one slot unless the owner has written; this detects fewer losses | 1.87 | 2.28 | 3.95 | 1 |
 
+At c89ac7a3, seed 212 threw in the check of a damaged log extent. The lookup of its copies assumed that only an inherited chunk can be damaged, but an epoch now reads its own
+evicted chunks back too. Such a chunk is looked up in all buckets, and the seed passes with only that change. No scenario test covers it.
+
 ## The cluster simulation
 
 At 3b4faa7b, seed 776 of 1,000 failed `StallsAreBounded` with a call of 11.4 s. A container had stalled for 6 s on a node whose log PUTs failed, and was failed over.

@@ -92,9 +92,9 @@ public final class ExtentReader {
         if (buckets.addedBuckets().isEmpty()) {
             return List.of(key);
         }
-        // Only an inherited chunk can be damaged, so the next record lists its copies.
+        // The next record lists the copies of an inherited chunk, but not of one that its own epoch evicted and checkpointed.
         List<LogKey> copies = EpochRecord.readIfIntact(store, key.epoch() + 1)
-                .filter(successor -> !successor.isTerminal())
+                .filter(successor -> !successor.isTerminal() && successor.snapshot().isLiveLog(key))
                 .map(successor -> successor.snapshot().listLogCopies(key))
                 .orElseGet(() -> key.listCopies(buckets.listInUse()));
         return Stream.concat(Stream.of(key), copies.stream()).distinct().toList();
