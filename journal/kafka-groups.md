@@ -33,3 +33,9 @@ The eight cases of `KafkaGroupCompatibilityTest` passed on the first run, and al
 - The library's `GroupMetadataManager` cannot be built from outside its package, so the members' join requests, which no record holds in full, are counted beside it.
 - A first test of the size limit sent 3 MB in a join without a member id. That is answered with `MEMBER_ID_REQUIRED` and retains nothing; the test was wrong.
 - Not built: shares of the groups' heap for each principal. One principal with a grant on a prefix of groups can keep new groups of others from loading.
+
+## A fatal error of kcat after a pause
+
+In one loaded run of the fault test, the idempotent kcat producer stopped with "sequence desynchronization", 170 ms after `REQUEST_TIMED_OUT` for its previous batch. We infer that this batch was
+still queued and was dropped, so the next one had a gap. Apache Kafka times a batch out only after it has appended it, and librdkafka relies on that. A gap behind a failed batch of the same connection
+is now retriable. `ProducerRetriesTest` covers the rule; the failure itself was not reproduced.

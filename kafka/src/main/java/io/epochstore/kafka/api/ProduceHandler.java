@@ -5,7 +5,6 @@ import io.epochstore.kafka.batch.BatchView;
 import io.epochstore.kafka.partition.AppendReceipt;
 import io.epochstore.kafka.partition.Partition;
 import io.epochstore.kafka.partition.ProducerRetries;
-import io.epochstore.kafka.partition.UnprovedSequenceException;
 import io.epochstore.kafka.topic.TopicConfig;
 import io.epochstore.kafka.wire.ProtocolViolationException;
 import io.epochstore.kafka.wire.Request;
@@ -98,12 +97,17 @@ record ProduceHandler(BrokerContext context) {
         int sequence = header.getBaseSequence();
         CompletableFuture<AppendReceipt> result =
                 submitBatch(request, body, resolver, topicName, data, retries.recordArrival(key, sequence));
-        Futures.addCallback(result, _ -> retries.recordSuccess(key), failure -> {
-            if (failure instanceof UnprovedSequenceException) {
-                retries.recordRefusal(key, sequence);
-            }
-        });
-        return result;
+        var answer = new CompletableFuture<AppendReceipt>();
+        Futures.addCallback(
+                result,
+                receipt -> {
+                    retries.recordSuccess(key);
+                    answer.complete(receipt);
+                },
+                failure -> answer.completeExceptionally(retries.recordFailure(key, sequence, failure)));
+        // A timeout drops the batch if it is still queued.
+        Futures.addCallback(answer, _ -> {}, result::completeExceptionally);
+        return answer;
     }
 
     private CompletableFuture<AppendReceipt> submitBatch(

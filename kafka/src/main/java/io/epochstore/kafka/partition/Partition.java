@@ -65,11 +65,7 @@ public final class Partition {
      * @param endProved false if a repair has suspended the segment, or if its length is not the end of its last batch
      */
     public record State(
-            long segmentId,
-            long startPosition,
-            PartitionTail tail,
-            PartitionOrigins origins,
-            boolean endProved) {
+            long segmentId, long startPosition, PartitionTail tail, PartitionOrigins origins, boolean endProved) {
         static State decode(AttributeScan scan) {
             SegmentInfo segment = scan.segment();
             Map<Long, AttributeValue> values = scan.attributes().stream()

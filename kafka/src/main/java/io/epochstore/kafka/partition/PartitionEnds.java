@@ -11,7 +11,6 @@ import io.epochstore.protocol.v1.ScanAttributesRequest;
 import io.grpc.Deadline;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Reads the ends of partitions at their leaders, linearizably. It blocks, and throws as {@link ClusterSegments} does. Thread-safe. */
@@ -47,6 +46,8 @@ public interface PartitionEnds {
                 .collect(Collectors.toMap(
                         AttributeEntry::getIndex,
                         entry -> AttributeValue.wrap(entry.getValue().toByteArray())));
-        return new End(PartitionTail.findIn(values).endOffset(), PartitionOrigins.findIn(values).origins());
+        return new End(
+                PartitionTail.findIn(values).endOffset(),
+                PartitionOrigins.findIn(values).origins());
     }
 }

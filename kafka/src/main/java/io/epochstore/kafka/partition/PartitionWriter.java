@@ -290,8 +290,8 @@ public final class PartitionWriter {
         PartitionTail tail = previous.tail().appendBatch(batch, puts);
         PartitionOrigins origins = previous.origins();
         if (previous.findOrigin().isEmpty()) {
-            origins = origins.addLatest(new PartitionOrigin(
-                    previous.segmentId(), previous.tail().endOffset(), clock.currentTimeMillis()));
+            origins = origins.addLatest(
+                    new PartitionOrigin(previous.segmentId(), previous.tail().endOffset(), clock.currentTimeMillis()));
             puts.add(origins.toPut());
         }
         var next = new Partition.State(

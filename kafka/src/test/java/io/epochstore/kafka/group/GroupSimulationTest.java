@@ -264,7 +264,9 @@ class GroupSimulationTest {
         var committed = new CommittedOffset(
                 new TopicPartition(TOPIC.name(), 0), new Uuid(TOPIC.serial(), catalogId), offset, -1, "", timeMillis);
         var end = new PartitionEnds.End(
-                100, Optional.ofNullable(firstOffset).map(first -> new PartitionOrigin(9, first, 2000)).stream().toList());
+                100,
+                Optional.ofNullable(firstOffset).map(first -> new PartitionOrigin(9, first, 2000)).stream()
+                        .toList());
         assertThat(committed.getResumeOffset(TOPIC, () -> end)).isEqualTo(expected);
     }
 

@@ -92,9 +92,11 @@ public final class ExtentReader {
         if (buckets.addedBuckets().isEmpty()) {
             return List.of(key);
         }
-        // The next record lists the copies of an inherited chunk, but not of one that its own epoch evicted and checkpointed.
+        // The next record lists the copies of an inherited chunk, but not of one that its own epoch evicted and
+        // checkpointed.
         List<LogKey> copies = EpochRecord.readIfIntact(store, key.epoch() + 1)
-                .filter(successor -> !successor.isTerminal() && successor.snapshot().isLiveLog(key))
+                .filter(successor ->
+                        !successor.isTerminal() && successor.snapshot().isLiveLog(key))
                 .map(successor -> successor.snapshot().listLogCopies(key))
                 .orElseGet(() -> key.listCopies(buckets.listInUse()));
         return Stream.concat(Stream.of(key), copies.stream()).distinct().toList();
