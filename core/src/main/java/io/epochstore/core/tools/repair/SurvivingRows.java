@@ -302,7 +302,8 @@ final class SurvivingRows {
         long segmentId = Table.decodeField(entry.getKey(), 0);
         SegmentDraft segment = segments.addSegment(
                 segmentId, entry.streamValues().map(codec::decodeSegment).toList(), entry.lossCause());
-        segment.setRecorded(mayBeLive(entry));
+        // An obsolete row proves a deletion, but not the end of its grace period.
+        segment.setRecorded(mayBeLive(entry) || segment.isDeleted());
         if (entry.hasTombstone()
                 || (!entry.hasValueIn(SurvivingTables.Status.LISTED) && segments.isCoveredByListedChunks(segmentId))) {
             segment.markDeleted();

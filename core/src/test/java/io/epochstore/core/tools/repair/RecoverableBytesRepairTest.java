@@ -1,5 +1,7 @@
 package io.epochstore.core.tools.repair;
 
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.knownbug.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -73,6 +75,59 @@ class RecoverableBytesRepairTest {
             assertThat(cluster.await(fixture.owner.container().getRemovals().listRecoverable("", 0))
                             .items())
                     .isEmpty();
+        });
+    }
+
+    @Test
+    void segmentThatFollowsALostHoldIsNotTruncated() {
+        RepairCluster.runScenario(1, cluster -> {
+            var fixture = new RepairTest.Fixture(cluster);
+            Container first = fixture.owner.container();
+            cluster.await(first.deleteSegment(fixture.segmentId));
+            fixture.collectGarbage();
+            LogKey lostKey = cluster.recoverVersion().getLogEnd();
+            var hold = new SegmentRule.Hold(new SegmentRule.Key("case", "truck", /* isPrefix= */ true), "");
+            cluster.await(first.getRules().changeRules(List.of(hold), List.of(), OptionalLong.empty()));
+            long segmentId = cluster.await(first.createSegment("truck", new RetentionPolicy(60_000, 0), 0))
+                    .segmentId();
+            fixture.appendWithNewWriter(segmentId, "aaa");
+            fixture.owner.process().kill();
+            assertThat(cluster.getObjects().remove(lostKey.format())).isNotNull();
+            cluster.runRepair();
+            fixture.replaceOwner();
+            cluster.sleepMillis(600_000);
+
+            long startOffset = cluster.await(fixture.owner.container().getSegmentInfo(segmentId))
+                    .startOffset();
+
+            KnownBug.expectFailure(
+                    "bug-lost-hold-omits-later-segments", () -> assertThat(startOffset).isZero());
+        });
+    }
+
+    /** The store keeps obsolete table chunks here, so a deleted segment's row survives only in those. */
+    @Test
+    void deletedSegmentStaysRecoverableIfOnlyAnObsoleteTableHasItsRow() {
+        RepairCluster.runScenario(1, cluster -> {
+            cluster.setGracePeriod(Duration.ofDays(1));
+            var fixture = new RepairTest.Fixture(cluster);
+            Container first = fixture.owner.container();
+            fixture.appendText("aaa");
+            cluster.await(first.deleteSegment(fixture.segmentId));
+            cluster.await(first.checkpointNow());
+            Map<String, byte[]> obsoleteTables = Map.copyOf(Maps.filterKeys(cluster.getObjects(), key -> key.contains("/table/")));
+            cluster.await(first.getRemovals().scrubObjects(1));
+            fixture.owner.process().kill();
+            assertThat(cluster.getObjects().keySet()).doesNotContainAnyElementsOf(obsoleteTables.keySet());
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+            cluster.getObjects().putAll(obsoleteTables);
+
+            cluster.runRepair();
+            fixture.replaceOwner();
+
+            assertThat(cluster.await(fixture.owner.container().getRemovals().readRecoverable(fixture.segmentId, 0, 3)))
+                    .asString()
+                    .isEqualTo("aaa");
         });
     }
 

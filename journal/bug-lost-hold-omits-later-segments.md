@@ -1,0 +1,9 @@
+# A repair that loses a hold does not suspend later segments
+
+- **Found by** an independent model tester, on real processes.
+- **Symptom.** The log chunk with a prefix's hold was deleted from the store before its checkpoint. After `repair`, retention truncated a segment that had been created after the hold.
+- **Cause.** `SegmentDraft.replaySection` clears all doubts at a creation, since the surviving log has the segment's whole history. A hold is not part of that history.
+- **Not fixed.** Suspending these segments too would stop their writers after every lost log chunk, and would still omit those that are created after the repair. A pause of retention by the repair would cover both, and is not built.
+- **Fixed beside it.** A deleted segment cannot be suspended, so its grace period ended although the lost hold selected it. No period now ends before `repair release`.
+  A deleted segment whose row survived only in an obsolete table chunk was purged without a report. It now stays recoverable.
+- **Tests.** `RecoverableBytesRepairTest`; `segmentThatFollowsALostHoldIsNotTruncated` is expected to fail.
