@@ -1,7 +1,5 @@
 package io.epochstore.core.tools.repair;
 
-import io.epochstore.core.api.RetentionPolicy;
-import io.epochstore.knownbug.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -12,9 +10,11 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RemovalStore;
+import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.knownbug.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +101,8 @@ class RecoverableBytesRepairTest {
                     .startOffset();
 
             KnownBug.expectFailure(
-                    "bug-lost-hold-omits-later-segments", () -> assertThat(startOffset).isZero());
+                    "bug-lost-hold-omits-later-segments",
+                    () -> assertThat(startOffset).isZero());
         });
     }
 
@@ -115,7 +116,8 @@ class RecoverableBytesRepairTest {
             fixture.appendText("aaa");
             cluster.await(first.deleteSegment(fixture.segmentId));
             cluster.await(first.checkpointNow());
-            Map<String, byte[]> obsoleteTables = Map.copyOf(Maps.filterKeys(cluster.getObjects(), key -> key.contains("/table/")));
+            Map<String, byte[]> obsoleteTables =
+                    Map.copyOf(Maps.filterKeys(cluster.getObjects(), key -> key.contains("/table/")));
             cluster.await(first.getRemovals().scrubObjects(1));
             fixture.owner.process().kill();
             assertThat(cluster.getObjects().keySet()).doesNotContainAnyElementsOf(obsoleteTables.keySet());
