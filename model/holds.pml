@@ -2,12 +2,13 @@
  * whose grace period has not ended. Each container's log is one atomic state, which fencing.pml justifies. The background jobs read
  * tables that lag behind it. A copy of an earlier release is still in the network.
  * It models SegmentCommand, DiscardCommand, ChangeRulesCommand, GraceSweep, MarkingBatch and RuleClient.
+ * A repair can lose the hold of container 0, and an operator sets it again before the release. Removals then are those of retention.
  * Each MUTANT_* or UNSAFE_* flag removes one rule and must violate an assertion. */
 
 mtype = { RETAINED, RECOVERABLE, DISCARDED };
 
 mtype logged[2] = RETAINED, checkpointed[2] = RETAINED;
-bit held[2], checkpointed_held[2], elapsed[2], reported;
+bit held[2], checkpointed_held[2], elapsed[2], reported, repaired[2];
 byte version[2];
 
 active [2] proctype container() {
@@ -19,6 +20,9 @@ end:
 #ifndef MUTANT_REMOVAL_IGNORES_HOLD
       && !held[_pid]
 #endif
+#ifndef MUTANT_RETENTION_IGNORES_REPAIR
+      && !repaired[_pid]
+#endif
       ) -> assert(!reported); logged[_pid] = RECOVERABLE }
   :: atomic { logged[_pid] == RECOVERABLE -> elapsed[_pid] = 1 }
   :: atomic { (checkpointed[_pid] == RECOVERABLE && !checkpointed_held[_pid]
@@ -26,7 +30,7 @@ end:
       && elapsed[_pid]
 #endif
       ) -> end_planned = 1 }
-  :: atomic { (end_planned && logged[_pid] == RECOVERABLE
+  :: atomic { (end_planned && logged[_pid] == RECOVERABLE && !repaired[_pid]
 #ifndef MUTANT_GRACE_END_IGNORES_HOLD
       && !held[_pid]
 #endif
@@ -71,7 +75,10 @@ active proctype operator() {
   :: confirmed[0] && confirmed[1] -> break
 #endif
   od;
-  reported = 1
+  reported = 1;
+  atomic { held[0] = 0; checkpointed_held[0] = 0; repaired[0] = 1 };
+  atomic { change_rule(0, version[0], 1) };
+  repaired[0] = 0
 }
 
 proctype delayed_release() {

@@ -34,7 +34,10 @@ class InvariantSensitivityTest {
     void invariantDetectsDefect(Defect defect, Invariant invariant) {
         assertThatThrownBy(() -> LongStream.rangeClosed(1, MAX_SEED_COUNT)
                         .mapToObj(seed -> ContainerSimulation.runSeed(
-                                seed, RandomFaults.SCHEDULE, store -> new DefectiveStore(store, defect), MAX_EVENT_COUNT))
+                                seed,
+                                RandomFaults.SCHEDULE,
+                                store -> new DefectiveStore(store, defect),
+                                MAX_EVENT_COUNT))
                         .forEach(result -> invariant.checkHistory(result.history())))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageStartingWith(invariant.getClass().getSimpleName());

@@ -107,7 +107,7 @@ final class StatusPage {
         if (containers.stream().anyMatch(ContainerReport::getRetentionPaused)) {
             String cause = snapshot.view().assignment().getRetentionPaused()
                     ? "an operator"
-                    : "a clock disagreement or a damaged pause record, or by an outage of the log buckets";
+                    : "a repair that is not released, a clock disagreement or a damaged pause record, or by an outage of the log buckets";
             html.append(renderElement("p", "unhealthy", "Retention is paused by " + cause));
         }
         return html.toString();

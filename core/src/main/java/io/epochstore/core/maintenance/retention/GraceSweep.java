@@ -2,7 +2,6 @@ package io.epochstore.core.maintenance.retention;
 
 import io.epochstore.core.api.Removal;
 import io.epochstore.core.format.metadata.MetadataView;
-import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
@@ -43,9 +42,6 @@ final class GraceSweep {
         return context.host().readDurable(version -> {
             List<Supplier<CompletableFuture<Void>>> ends = new ArrayList<>();
             MetadataView rows = version.metadata();
-            if (!dueIds.isEmpty() && isRepairPinned(rows)) {
-                return ends;
-            }
             context.lookUpInParallel("grace-lookup", dueIds, rows::getSegment).stream()
                     .flatMap(Optional::stream)
                     .filter(segment -> !rules.isHeld(segment.name()) && !segment.isSuspended())
@@ -54,11 +50,6 @@ final class GraceSweep {
                                     ends.add(() -> context.host().endGracePeriods(segment.segmentId(), offset))));
             return ends;
         });
-    }
-
-    /** A repair may have lost a hold, and cannot suspend a deleted segment. Its pin keeps the earlier bytes in any case. */
-    private static boolean isRepairPinned(MetadataView rows) {
-        return rows.scanPins().anyMatch(pin -> pin.holder() == PinRow.Holder.REPAIR && !pin.released());
     }
 
     /** A removal ages like an append, so no wrong clock or late commit ends its grace period early. */

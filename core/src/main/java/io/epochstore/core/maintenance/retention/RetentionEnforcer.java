@@ -9,6 +9,7 @@ import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.RetentionRow;
 import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.SegmentRow;
@@ -51,6 +52,8 @@ public final class RetentionEnforcer {
     private final EmptySegmentSweep emptySegments;
     private final GraceSweep gracePeriods;
 
+    private volatile boolean awaitsRepairRelease;
+
     // Confined to the loop.
     private CompletableFuture<?> pendingReschedule = CompletableFuture.completedFuture(null);
     private boolean queueComplete;
@@ -77,14 +80,15 @@ public final class RetentionEnforcer {
     }
 
     public boolean isPaused() {
-        return gate.isPaused() || gate.isRecordDamaged() || clock.isSkewed();
+        return gate.isPaused() || gate.isRecordDamaged() || clock.isSkewed() || awaitsRepairRelease;
     }
 
     private Duration runPass() {
         // At time 0 nothing has expired by age, and size limits still apply.
         long timeMillis = clock.readSafeTimeMillis().orElse(0);
         gate.rereadDamagedRecord();
-        if (gate.isPaused()) {
+        awaitsRepairRelease = isRepairPinned();
+        if (gate.isPaused() || awaitsRepairRelease) {
             return settings.interval();
         }
         // The entries that a pending transaction replaces are still visible, and must not be rescheduled twice.
@@ -113,6 +117,15 @@ public final class RetentionEnforcer {
             rescheduleSegments(changes, hasBacklog);
         }
         return hasBacklog || firstPass ? Duration.ZERO : settings.interval();
+    }
+
+    /** A repair may have lost a hold on any name, also a future one. It starts a history, so the first history has no such pin. */
+    private boolean isRepairPinned() {
+        return !Format.isSameHistory(
+                        Format.FIRST_EPOCH,
+                        context.host().getDurableVersion().journal().epoch())
+                && readRows(rows ->
+                        rows.scanPins().anyMatch(pin -> pin.holder() == PinRow.Holder.REPAIR && !pin.released()));
     }
 
     /** Enqueues one page of the segments of tables that an older format, a bulk load or a repair wrote without a queue. */

@@ -14,7 +14,6 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.knownbug.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,9 +99,7 @@ class RecoverableBytesRepairTest {
             long startOffset = cluster.await(fixture.owner.container().getSegmentInfo(segmentId))
                     .startOffset();
 
-            KnownBug.expectFailure(
-                    "bug-lost-hold-omits-later-segments",
-                    () -> assertThat(startOffset).isZero());
+            assertThat(startOffset).isZero();
         });
     }
 

@@ -90,6 +90,9 @@ class SuspensionTest {
             assertThat(scenario.fixture.getInfo())
                     .isEqualTo(new SegmentInfo(scenario.fixture.segmentId, "truck", 0, 3, true, AGE_LIMIT));
             scenario.cluster.sleepMillis(2 * AGE_LIMIT.maxAgeMillis());
+            assertThat(scenario.fixture.getInfo().startOffset()).isZero();
+            scenario.fixture.commitDecision(RELEASE);
+            scenario.cluster.sleepMillis(2 * AGE_LIMIT.maxAgeMillis());
             assertThat(scenario.fixture.getInfo().startOffset()).isEqualTo(3);
         });
     }
