@@ -111,17 +111,20 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
      */
     boolean stopCommits(JournalState sealedVersion, BooleanSupplier isEndWitnessed) {
         sealBuckets = selectSealBuckets(sealedVersion, isEndWitnessed);
-        boolean isReduced =
-                sealBuckets.size() < firstVersion.placement().logBuckets().size();
+        List<Integer> allBuckets = firstVersion.placement().logBuckets();
+        boolean isReduced = sealBuckets.size() < allBuckets.size();
         if (!hasLeases && !isReduced) {
             return false;
         }
-        List<LogKey> members = firstVersion.listLogCopies(0).getFirst().listCopies(sealBuckets);
-        int majority = LogQuorum.computeMajority(members.size());
         if (isReduced) {
             warnOfUnreachableMembers();
-            loader.getQuorum().createFenceInMembers(members, fences);
-        } else if (listRemainingLeases(members).size() < majority) {
+            if (!loader.getQuorum().tryCreateFenceInMembers(listFencedCopies(), fences, isEndWitnessed)) {
+                sealBuckets = allBuckets;
+            }
+        }
+        List<LogKey> members = listFencedCopies();
+        int majority = LogQuorum.computeMajority(members.size());
+        if (listRemainingLeases(members).size() < majority) {
             createFence();
         }
         Duration remainingLease = listRemainingLeases(members).get(majority - 1);
@@ -129,6 +132,10 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
             loader.account().sleepWithoutAdmission(loader.scheduler(), remainingLease);
         }
         return true;
+    }
+
+    private List<LogKey> listFencedCopies() {
+        return firstVersion.listLogCopies(0).getFirst().listCopies(sealBuckets);
     }
 
     /**

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -44,6 +45,9 @@ public record LogQuorum(
 
     /** How long the last bucket gets, where only its answer can change the result. */
     private static final Duration LAST_COPY_TIMEOUT = Duration.ofSeconds(1);
+
+    /** One wait ends with the answer of the other member, and the rest after {@link #HEDGE_DELAY} each. */
+    private static final int LATE_MEMBER_WAIT_COUNT = 3;
 
     private static final int MAX_FENCE_ATTEMPTS = 5;
 
@@ -113,14 +117,19 @@ public record LogQuorum(
         return askMajority(copies, (bucket, copy) -> sealCopy(bucket, copy, seal, fences));
     }
 
-    /** Like {@link #createFence}, in both {@code members} of a write set. See {@link #askMembers} for the exception. */
-    public void createFenceInMembers(List<LogKey> members, Fences fences) {
-        var _ = askMembers(members, (bucket, copy) -> ensureFenced(bucket, copy, fences));
+    /**
+     * Like {@link #createFence}, in both {@code members} of a write set. Returns false if one is late and {@code mayOmitMember}
+     * permits that, since a bucket counts as unreachable only after seconds. See {@link #askMembers} for the exception.
+     */
+    public boolean tryCreateFenceInMembers(List<LogKey> members, Fences fences, BooleanSupplier mayOmitMember) {
+        return askMembers(members, (bucket, copy) -> ensureFenced(bucket, copy, fences), mayOmitMember)
+                .isPresent();
     }
 
     /** Like {@link #sealSlot}, in both {@code members} of a write set. See {@link #askMembers} for the exception. */
     public Observation sealSlotInMembers(List<LogKey> members, byte[] seal, Fences fences) {
-        return askMembers(members, (bucket, copy) -> sealCopy(bucket, copy, seal, fences));
+        return askMembers(members, (bucket, copy) -> sealCopy(bucket, copy, seal, fences), () -> false)
+                .orElseThrow();
     }
 
     private Slot<StoredLogHeader> sealCopy(ContainerStore bucket, LogKey copy, byte[] seal, Fences fences) {
@@ -296,11 +305,16 @@ public record LogQuorum(
     }
 
     /** Waits for both {@code members}. Reports the copy in an unreachable bucket as missing, so that the caller decides again. */
-    private Observation askMembers(
-            List<LogKey> members, BiFunction<ContainerStore, LogKey, Slot<StoredLogHeader>> operation) {
+    private Optional<Observation> askMembers(
+            List<LogKey> members,
+            BiFunction<ContainerStore, LogKey, Slot<StoredLogHeader>> operation,
+            BooleanSupplier mayOmitMember) {
         try (var requests = prepareRequests(members, operation, _ -> {})) {
             requests.startAllCopies();
-            while (!requests.getRunningCopies().isEmpty()) {
+            for (int waitCount = 0; !requests.getRunningCopies().isEmpty(); waitCount++) {
+                if (waitCount == LATE_MEMBER_WAIT_COUNT && mayOmitMember.getAsBoolean()) {
+                    return Optional.empty();
+                }
                 requests.awaitOutcome(HEDGE_DELAY);
                 for (LogKey copy : requests.getRunningCopies()) {
                     if (!store.buckets().isReachable(copy.bucket())) {
@@ -312,7 +326,7 @@ public record LogQuorum(
             if (!requests.getFailures().isEmpty()) {
                 throw requests.getFailures().getFirst();
             }
-            return combineAnswers(requests.getAnswers(), members.size());
+            return Optional.of(combineAnswers(requests.getAnswers(), members.size()));
         }
     }
 
