@@ -78,6 +78,9 @@ five of the six latency runs were invalid by the benchmark's own rule, because t
 Single runs over 8 GB, at load averages of 35 to 40: 0.97 GB/s by default, 1.12 under the flight recorder, 1.18 with Netty's pooled allocator, and 1.44 with `-XX:TieredStopAtLevel=1`. That option halved the user time, so
 compilation dominates a run of this length. None of them was adopted on one noisy run. The profile has the two CRC32C passes at 20% of the Java samples, and the zeroing of buffers at 6%.
 
+On an idle machine at c89ac7a3, with 4 cores for the command alone and latency in both stores, first backups reached 0.58 to 0.81 GB/s on only 1.4 to 1.7 cores. So CPU time was a wrong guess for the limit. We infer that it is
+the 1 GiB of buffers: a 64 MB chunk takes about a second to read and write at the emulator's 90 MB/s a connection. A larger budget was not tried.
+
 ## Not built
 
 - A promotion of containers in different generations. Copying them into one directory could meet the late DELETE of a prune.

@@ -25,3 +25,9 @@ A line is written before the call runs, and another with its result. One line at
 A method is audited unless it is listed as harmless, so a new administrative call is audited without further code. The price is volume: a change of retention is two calls, so it has four lines.
 
 A record in the store would survive the node's disk, but would keep the names of erased segments, and add a commit to calls that have none.
+
+## Measurements and findings
+
+On an idle machine, each command took 6 to 26 s for 100,000 segments, against a target of 30. `retention` is the slowest, because each segment needs three calls. At a load average of 60 without an AOT cache, it took 37 s, and `create` 33 s.
+
+"Every segment" was a wrong default. An independent model tester ran `segment delete --all`, which also deleted the catalog of Kafka's topics. A prefix now selects internal names only if it starts with their prefix.
