@@ -21,6 +21,10 @@ import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.read.range.ExtentReader;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.core.bucket.MonitoredBuckets;
+import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.tools.fsck.Problem;
 import io.epochstore.core.tools.inspect.RetirementCheck;
@@ -135,6 +139,28 @@ class LogCopyDamageTest {
             assertThatThrownBy(() -> cluster.readAll(next, writer))
                     .hasMessageFindingMatch("c3/E1/log/O2.b[23] is corrupt");
             cluster.clearFaults();
+        });
+    }
+
+    /** The next epoch's record does not list such a chunk, but a damaged extent may still name it. */
+    @Test
+    void copiesOfAChunkThatItsOwnEpochCheckpointedAreListedInAllLogBuckets() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.append(owner, writer.newAppend(1, "one"));
+            cluster.await(owner.checkpointNow());
+            cluster.openContainer("next");
+            ObjectStore objects = cluster.store.connect("command", cluster.environment, cluster.allocator);
+            MonitoredBuckets directory = buckets.openDirectory(objects, cluster.environment);
+            var store = new ContainerStore(objects, directory, CLUSTER.clusterId(), CONTAINER_ID, Rereader.NONE);
+            cluster.sleepMillis(1000);
+            var key = new LogKey(CONTAINER_ID, 1, 0, 3);
+
+            List<LogKey> copies = ExtentReader.listCopies(store, key);
+
+            assertThat(copies).startsWith(key).containsAll(key.listCopies(List.of(1, 2, 3)));
         });
     }
 
