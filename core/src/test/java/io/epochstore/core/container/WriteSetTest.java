@@ -107,6 +107,16 @@ class WriteSetTest {
             return next;
         }
 
+        /** Stops the owner, and ends the outage. Bucket 1 counts as reachable, but answers only after {@code release}. */
+        Container startTakeoverWithLateBucket1(CompletableFuture<Void> release) {
+            owner.close();
+            setDownBucket(4);
+            cluster.injectFault(request -> request.key().endsWith(".b1"), new StoreFault.Hold(release));
+            Container next = cluster.createContainer("next", TestCluster.CONTAINER_ID);
+            var _ = next.open(TakeoverHint.NONE);
+            return next;
+        }
+
         void assertTakeoverWaitsForBucket1() {
             Container next = startTakeoverWithoutBucket1();
             assertThat(next.getStatus().state()).isNotEqualTo(ContainerStatus.State.SERVING);
@@ -200,6 +210,42 @@ class WriteSetTest {
             }
 
             fixture.assertTakeoverWaitsForBucket1();
+        });
+    }
+
+    @Test
+    void takeoverOmitsALateMemberWhileTheWitnessHasTheEnd() {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+            var release = new CompletableFuture<Void>();
+
+            Container next = fixture.startTakeoverWithLateBucket1(release);
+            fixture.cluster.sleepMillis(3000);
+
+            assertThat(next.getStatus().state()).isEqualTo(ContainerStatus.State.SERVING);
+            fixture.assertHasAllAppends(next);
+            release.complete(null);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takeoverWaitsForALateMemberThatHasTheLastCopy(boolean witnessIsEmptied) {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+            fixture.loseLastSlotInBucket2();
+            if (witnessIsEmptied) {
+                fixture.cluster.useWitness();
+            }
+            var release = new CompletableFuture<Void>();
+
+            Container next = fixture.startTakeoverWithLateBucket1(release);
+            fixture.cluster.sleepMillis(15_000);
+
+            assertThat(next.getStatus().state()).isNotEqualTo(ContainerStatus.State.SERVING);
+            release.complete(null);
+            fixture.cluster.sleepMillis(30_000);
+            fixture.assertHasAllAppends(next);
         });
     }
 
