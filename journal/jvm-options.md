@@ -92,7 +92,6 @@ makes a node compile more methods while it starts. Each cell has three runs of t
 | Inlining limits | Default training | Training with `CompileThresholdScaling=0.1` |
 |---|---|---|
 | **50, 500, 5** | 178, 195, 207 | 160, 177, 181 |
-| The same, with four times the thresholds in the node | | 149, 174, 175 |
 | 120, 1000, 9 | 170, 187, 190 | 156, 173, 177 |
 | JVM defaults | | 132, 141, 143 |
 

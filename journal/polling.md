@@ -40,7 +40,6 @@ no witness, and one tick of 160 ms.
 | Lean, the whole loop polls every 20 ms | 192, 199, 194 | 195 | 328 to 335 | 8,500 |
 | Lean, tasks on the loops | 182, 191, 190 | 184 | 319 to 324 | 17,000 |
 | Lean, responses in passes, tasks on the loops | 188, 196, 192 | 218 | 327 to 335 | 14,500 |
-| The same, in a JVM that assumes one processor | 192, 200, 192 | 218 | 323 to 327 | 14,500 |
 | Lean, the whole loop polls, tasks on the loops | 197, 201, 196 | 195 | 330 to 337 | 9,500 |
 
 **Responses in passes** gain 3% on the old commit path and 5% on the lean one, and cost 12 and 33 ms of the median latency.
