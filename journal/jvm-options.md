@@ -96,3 +96,6 @@ makes a node compile more methods while it starts. Each cell has three runs of t
 | JVM defaults | | 132, 141, 143 |
 
 Every variant is worse, and the lower thresholds add 10 CPU-seconds to the start. The time of the loops and carriers rose too, probably because short profiles give worse code.
+
+Three more variants ran once, simultaneously on a busy machine, where the defaults gave 132. Training with lower thresholds for tier 3 alone gave 126, later profiling in the node 133,
+and ten times the tier 4 thresholds in the node 112.

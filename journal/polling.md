@@ -65,6 +65,37 @@ The variant above removes the cause. A task returns to a loop only from a wait i
 - **Hedges.** The first version delayed small log PUTs beyond their hedge delay. The delay now ends one pass before it.
 - **Commands.** Their creates have the class of a log PUT, and their throughput depends on latency. A standalone session defers nothing.
 
+## Sending without a copy, again
+
+These are three more rounds of the lean slice with responses in passes. The patch was throwaway code, and is not in the history.
+
+| Variant | MB per CPU-second |
+|---|---|
+| Unchanged | 178, 195, 207 |
+| `vmsplice` and `splice` for bodies from 64 KiB, with the machine's BBR | 176, 197, 194 |
+| Reno on the store's connections | 171, 199, 209 |
+| Both | 196, 217, 216 |
+| 900 MiB of the region touched at the start | 184, 189, 197 |
+
+Both together gain about 9%, and were rejected. They do nothing for TLS, override the operator's congestion control, and let the kernel read a buffer after a failed request has released it.
+
+## Smaller changes
+
+| Change | Evidence |
+|---|---|
+| TLS copies a slice of over 8 components before it encrypts | In a test of the transport alone, uploads cost 0.86 instead of 2.8 CPU-seconds a GB with components of about 1 kB, and 0.67 instead of 0.9 at 8 kB. Flushing every 128 to 512 KiB gained nothing |
+| The frames of one wake-up share a write | A trace had shown one `sendto` for each container and subscriber in a pass |
+| Virtual threads allocate from the region | Netty's pool built a cache for each thread: 5% of a profile of catch-ups |
+
+**No gain of these is shown for a whole node.** One simultaneous pair of quarters on an overloaded machine gave 122 without and 123 with all three under TLS, and 156 and 149 with 32 clients.
+
+On compressible telemetry, zstd itself takes 4.0 s a GB, and the code around it 0.2. That workload cannot return to the score of an uncompressed store.
+
+## The result
+
+With leases, one commit tick and all of the above, d35af15e stores 181, 190 and 176 MB per CPU-second on the whole of fleet-slice. Alternating runs of 9b870776 gave 148, 159 and 164.
+**The ratio is 1.14, and the target of 2 is missed.** Each byte is still written 2.7 times, and the copy into the log chunk remains; neither was attempted.
+
 ## Wrong guesses
 
 - **Wake-ups are the largest cost.** Once commits share a tick, halving the context switches again gains about 1%. What remains is work: of 5.2 s a GB, the kernel has 1.8.
