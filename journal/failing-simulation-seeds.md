@@ -43,7 +43,7 @@ three log buckets, a witness, 16 to 18 connections for each bucket and a takeove
 | After the wait, read one slot unless the owner has written; this detects fewer losses | 1.87 | 2.28 | 3.95 | 1 |
 
 At c89ac7a3, seed 212 threw in the check of a damaged log extent. The lookup of its copies assumed that only an inherited chunk can be damaged, but an epoch now reads its own
-evicted chunks back too. Such a chunk is looked up in all buckets, and the seed passes with only that change. No scenario test covers it.
+evicted chunks back too. Such a chunk is looked up in all buckets, and the seed passes with only that change. The five other failures of that run were not identified.
 
 At e7916486, seeds 1547 and 1840 exceeded 3 s. Traces of their requests explain the outliers above: a member of the write set was down, and the new node waited about 2 s until its monitor called the bucket
 unreachable, or was evicted as stalled meanwhile. The lease was a wrong guess. A contender now omits a member whose fence is 200 ms late, under the same condition as an unreachable one: the witness has the log's end.

@@ -8,6 +8,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.tools.repair.Decision;
 import io.epochstore.core.tools.repair.Repair;
 import io.epochstore.core.tools.repair.RepairOptions;
 import io.epochstore.objectstore.ObjectStore;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -160,14 +162,24 @@ class LateCommitTest {
         ObjectStore objects = cluster.store.connect("repair", cluster.environment, cluster.allocator);
         BucketDirectory directory = openDirectory.apply(objects, cluster.environment);
         cluster.sleepMillis(1000);
-        new Repair(
+        Consumer<RepairOptions> runRepair = options -> new Repair(
                         objects,
                         directory,
                         TestCluster.CLUSTER,
                         cluster.environment,
-                        RepairOptions.DEFAULT,
+                        options,
                         _ -> TestCluster.CONTAINER_ID)
                 .repairContainers(List.of(TestCluster.CONTAINER_ID), _ -> {});
+        runRepair.accept(RepairOptions.DEFAULT);
+        // Retention resumes with the release, which stops once if it finds a new entry for lost+found.
+        RepairOptions release =
+                RepairOptions.DEFAULT.withDecision(new Decision.Release(/* discardsLostAndFound= */ true));
+        try {
+            runRepair.accept(release);
+        } catch (IllegalStateException newEntry) {
+            assertThat(newEntry).hasMessageContaining("repeat the command");
+            runRepair.accept(release);
+        }
     }
 
     /** Completes {@code release} and then {@code append}, and returns the last time at which that was uncommitted. */
