@@ -27,7 +27,9 @@ class FixtureBucketTest {
         "6, 2, false",
         "6, 2, true",
         "7, 2, false",
-        "7, 2, true"
+        "7, 2, true",
+        "8, 2, false",
+        "8, 2, true"
     })
     void storedBucketIsReadCompactedAndCollected(int formatVersion, int journalSealCount, boolean crashed) {
         runScenario(cluster -> {
