@@ -13,7 +13,6 @@ import java.util.Locale;
 final class ProgressPrinter implements BenchmarkListener {
     private final PrintWriter output;
     private final Stopwatch stopwatch = Stopwatch.createStarted();
-    private long previousBytes;
 
     ProgressPrinter(PrintWriter output) {
         this.output = output;
@@ -25,16 +24,15 @@ final class ProgressPrinter implements BenchmarkListener {
     }
 
     @Override
-    public synchronized void onProgress(long seconds, LoadProgress progress) {
+    public void onProgress(long seconds, LoadProgress progress) {
         if (seconds > 0) {
             printLine(
                     "  second %d: %.1f MB acknowledged, p99 %.0f ms, %d violations",
                     seconds,
-                    (progress.acknowledgedBytes() - previousBytes) / Workload.BYTES_PER_MB,
+                    progress.recentAcknowledgedBytes() / Workload.BYTES_PER_MB,
                     progress.recentAckP99Millis(),
                     progress.violations());
         }
-        previousBytes = progress.acknowledgedBytes();
     }
 
     @Override

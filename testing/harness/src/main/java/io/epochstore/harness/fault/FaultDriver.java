@@ -43,6 +43,7 @@ public final class FaultDriver implements AutoCloseable {
             RemoteFaults remoteFaults = new RemoteFaults(context, log);
             processFaults = remoteFaults::recordOperatorFault;
             tasks.startTask("host faults", remoteFaults::recordHostFaults);
+            tasks.startTask("faults of the hottest owner", remoteFaults::recordHottestOwnerFaults);
         }
         for (Fault fault : context.workload().faults()) {
             tasks.startTask(fault.type().toString(), () -> runFault(fault));

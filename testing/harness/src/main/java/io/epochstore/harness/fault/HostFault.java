@@ -55,7 +55,7 @@ public record HostFault(FaultType type, int nodeIndex, double startSeconds, doub
         return schedule;
     }
 
-    /** Returns whether hosts inject {@code fault}. They cannot know which node is the hottest. */
+    /** Returns whether {@code fault} is part of the schedule, which cannot know the hottest node. */
     static boolean isScheduled(Fault fault) {
         return TYPES.contains(fault.type()) && !fault.targetsHottest();
     }

@@ -33,9 +33,25 @@ final class RemoteFaults {
         }
     }
 
+    /** Records the containers of the hottest container's owner when its host injects a fault. */
+    void recordHottestOwnerFaults() throws InterruptedException {
+        for (HottestOwnerFault fault : HottestOwnerFault.computeSchedule(context.workload())) {
+            Interval active = new Interval(
+                    context.window().resolveTime(fault.startSeconds()),
+                    context.window().resolveTime(fault.endSeconds()));
+            RunClock.sleepUntil(active.startMicros());
+            for (String nodeId : context.monitor().getNodeIds()) {
+                List<Integer> containerIds = context.monitor().getContainerIds(nodeId);
+                if (containerIds.contains(fault.containerId())) {
+                    log.addEvent(nodeId, new FaultEvent(fault.type(), active, containerIds));
+                }
+            }
+        }
+    }
+
     /** Records {@code fault} with the takeovers that follow it, unless the hosts inject it. */
     void recordOperatorFault(Fault fault) throws InterruptedException {
-        if (HostFault.isScheduled(fault)) {
+        if (HostFault.isScheduled(fault) || HottestOwnerFault.isScheduled(fault)) {
             return;
         }
         long startMicros = context.window().resolveTime(fault.atSeconds());

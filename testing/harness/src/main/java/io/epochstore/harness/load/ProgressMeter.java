@@ -16,6 +16,6 @@ final class ProgressMeter {
 
     LoadProgress takeSnapshot(long violationCount) {
         double p99Millis = latencyMicros.getIntervalHistogram().getValueAtPercentile(99) / 1000.0;
-        return new LoadProgress(sizeBytes.sum(), p99Millis, violationCount);
+        return new LoadProgress(sizeBytes.sumThenReset(), p99Millis, violationCount);
     }
 }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.base.Strings;
+import com.google.common.primitives.Doubles;
 import io.epochstore.protocol.Routing;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -140,6 +141,12 @@ public final class SegmentPlan {
             shares[Routing.getContainerOfName(names.get(index), shares.length)] += segmentShares[index];
         }
         return shares;
+    }
+
+    /** Returns the container with the largest share of the appends at {@code seconds} after the end of warmup. */
+    public int findHottestContainer(double seconds) {
+        double[] shares = computeContainerShares(seconds);
+        return Doubles.indexOf(shares, Doubles.max(shares));
     }
 
     /** Returns a name for a replacement of the segment at {@code index} that hashes to the same container. */
