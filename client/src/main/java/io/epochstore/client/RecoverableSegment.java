@@ -6,7 +6,7 @@ import io.epochstore.protocol.v1.RecoverableDescription;
 import java.util.List;
 
 /**
- * A segment with removed bytes that are in their grace period. All its bytes from {@code startOffset} to {@code length} are stored.
+ * A segment whose deletion or removed bytes are in their grace period. All its bytes from {@code startOffset} to {@code length} are stored.
  *
  * @param held whether a hold suspends the end of the grace periods
  * @param removals not empty, and in offset order
@@ -35,7 +35,7 @@ public record RecoverableSegment(
     public RecoverableSegment selectRange(long offset, long maxLength) {
         checkArgument(maxLength > 0, "maxLength %s is not positive", maxLength);
         checkArgument(
-                startOffset <= offset && offset < length,
+                offset == startOffset || (startOffset < offset && offset < length),
                 "offset %s is outside the stored offsets %s to %s of segment '%s'",
                 offset,
                 startOffset,

@@ -8,7 +8,7 @@ import com.google.common.io.Resources;
 import io.epochstore.cli.Main;
 import io.epochstore.cli.RunningCluster;
 import io.epochstore.client.EpochstoreClient;
-import io.epochstore.knownbug.KnownBug;
+import io.epochstore.client.SegmentInfo;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.objectstore.s3.StoreUri;
 import java.io.IOException;
@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -151,10 +152,27 @@ class KafkaRestoreTest {
             try (Admin admin = clients.createAdmin()) {
                 admin.deleteTopics(List.of(written.topic())).all().get();
                 runCommand("segment", "recover", "--prefix=kafka/" + written.topic() + "/", server);
-                KnownBug.expectFailure(
-                        "bug-empty-partition-blocks-recovery",
-                        () -> assertThat(admin.listTopics().names().get()).contains(written.topic()));
+                assertThat(admin.listTopics().names().get()).contains(written.topic());
+
+                for (SegmentInfo segment : cluster.client()
+                        .listSegments("kafka/" + written.topic() + "/")
+                        .toList()) {
+                    cluster.client()
+                            .truncateSegment(segment.segmentId(), segment.length())
+                            .join();
+                }
+                admin.deleteTopics(List.of(written.topic())).all().get();
+                runCommand("segment", "recover", "--prefix=kafka/" + written.topic() + "/", server);
+                assertThat(admin.listOffsets(Map.of(written, OffsetSpec.latest()))
+                                .partitionResult(written)
+                                .get()
+                                .offset())
+                        .isEqualTo(1);
+
+                admin.deleteConsumerGroups(List.of("group")).all().get();
+                runCommand("segment", "recover", "kafka-internal/groups/group", server);
             }
+            assertThat(clients.readCommittedOffsets("group")).isEqualTo(Map.of(partitions.getLast(), 2L));
         }
     }
 

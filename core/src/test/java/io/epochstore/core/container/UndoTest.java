@@ -6,6 +6,7 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.InstanceOfAssertFactories.list;
 
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeKey;
@@ -73,6 +74,44 @@ class UndoTest {
                     .isEqualTo(successorId);
             cluster.assertFailure(
                     ErrorCode.SEGMENT_EXISTS, container.createSegment("trucks/1", RetentionPolicy.KEEP_ALL, 0));
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    /** The deletion follows the truncation by half a period, so it has a grace period of its own. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void emptySegmentAndItsAttributesAreRecoverableForAWholePeriod(int length) {
+        runScenario(CONFIG, cluster -> {
+            Container first = cluster.openContainer("a");
+            long segmentId = (length == 0
+                            ? cluster.createSegment(first, "trucks/1")
+                            : createWithText(cluster, first, "trucks/1"))
+                    .segmentId();
+            var key = new AttributeKey(1, 2);
+            cluster.await(first.updateAttributes(
+                    segmentId,
+                    new AttributeUpdate(
+                            List.of(), List.of(), List.of(new AttributeUpdate.Put(key, AttributeValue.ofLongs(7))))));
+            cluster.await(first.truncateSegment(segmentId, length));
+            cluster.sleepMillis(GRACE_MILLIS / 2);
+            cluster.await(first.deleteSegment(segmentId));
+
+            Container container = cluster.openContainer("b");
+            cluster.sleepMillis(GRACE_MILLIS - 60_000);
+            assertThat(listRecoverable(cluster, container))
+                    .singleElement()
+                    .extracting(RemovalStore.Recoverable::removals, list(Removal.class))
+                    .extracting(Removal::cause, Removal::startOffset, Removal::endOffset)
+                    .containsExactly(tuple(Removal.Cause.DELETION, (long) length, (long) length));
+            assertThat(cluster.await(container.getRemovals().exportAttributes(segmentId, length, Optional.empty())))
+                    .extracting(Attribute::key)
+                    .containsExactly(key);
+            assertThat(cluster.findKeys("/segment/")).isEmpty();
+            assertThat(cluster.runFsck().problems()).isEmpty();
+
+            cluster.sleepMillis(180_000);
+            assertThat(listRecoverable(cluster, container)).isEmpty();
             assertThat(cluster.runFsck().problems()).isEmpty();
         });
     }

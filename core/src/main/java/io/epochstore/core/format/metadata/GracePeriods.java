@@ -1,5 +1,6 @@
 package io.epochstore.core.format.metadata;
 
+import com.google.common.math.LongMath;
 import io.epochstore.core.api.Removal;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
@@ -24,6 +25,14 @@ public record GracePeriods(List<Removal> removals, boolean retentionShortened) {
 
     public GracePeriods {
         removals = List.copyOf(removals);
+    }
+
+    /**
+     * Returns the end offset of the deletion of a segment of {@code length}. The offset after the last byte stands for the segment itself,
+     * so that an empty one and its attributes have a grace period too, which outlasts those of earlier truncations.
+     */
+    public static long getDeletionEndOffset(long length) {
+        return LongMath.saturatedAdd(length, 1);
     }
 
     public boolean isEmpty() {

@@ -93,7 +93,7 @@ public record SegmentRow(
         return state == State.DELETED;
     }
 
-    /** Returns whether the segment is deleted and has no recoverable byte, so that its extents and rows can go. */
+    /** Returns whether the segment is deleted and no longer recoverable, so that its extents and rows can go. */
     public boolean isPurged() {
         return isDeleted() && grace.isEmpty();
     }

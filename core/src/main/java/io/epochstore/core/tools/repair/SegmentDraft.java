@@ -236,6 +236,9 @@ final class SegmentDraft {
             unproved.remove(Unproved.TAIL);
         }
         for (LogOperation operation : operations) {
+            if (operation instanceof LogOperation.StartGrace start) {
+                raiseStartOffset(start.startOffset());
+            }
             if (operation instanceof LogOperation.TruncateSegment truncate) {
                 raiseStartOffset(truncate.startOffset());
             } else if (!(operation instanceof LogOperation.CreateSegment)

@@ -5,6 +5,7 @@ import io.epochstore.core.api.Removal;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.metadata.GracePeriods;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
@@ -108,11 +109,15 @@ public final class SegmentCommand extends Command<SegmentInfo> {
         return forRemoval(
                 segmentId,
                 ANY_EPOCH,
-                (segment, _) ->
-                        addGrace(planDelete(segment), segment, Removal.Cause.DELETION, segment.getLength(), grace));
+                (segment, _) -> addGrace(
+                        planDelete(segment),
+                        segment,
+                        Removal.Cause.DELETION,
+                        GracePeriods.getDeletionEndOffset(segment.getLength()),
+                        grace));
     }
 
-    /** Returns {@code removal}, preceded by a grace period for its bytes if it has any. */
+    /** Returns {@code removal}, preceded by a grace period for its offsets if it has any. */
     private static List<LogOperation> addGrace(
             List<LogOperation> removal, SegmentState segment, Removal.Cause cause, long endOffset, Duration grace) {
         if (grace.isZero() || endOffset <= segment.getStartOffset()) {

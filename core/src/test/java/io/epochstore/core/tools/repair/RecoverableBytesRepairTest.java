@@ -161,7 +161,7 @@ class RecoverableBytesRepairTest {
                         || !report.suspendedSegments().isEmpty());
         for (ModelSegment segment : history.getSegments()) {
             RemovalStore.Recoverable stored = listed.get(segment.segmentId);
-            if (!isUncertain && (segment.startOffset > 0 || (segment.deleted && !segment.content.isEmpty()))) {
+            if (!isUncertain && (segment.startOffset > 0 || segment.deleted)) {
                 assertThat(stored)
                         .as("recoverable part of %s", segment.name)
                         .isNotNull()
