@@ -56,7 +56,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | Failing GETs of one container stop the compaction of others | [Fixed](bug-failing-gets-hold-compaction-memory.md) | Its batches release their memory, and none starts until its prefix answers. Failing uploads are not covered |
 | The takeover reserve opened one container every 3 s | [Fixed](bug-admissions-postpone-reserve.md) | |
 | Surviving 0.1.0 process blocks containers | [Fixed](bug-old-node-blocks-containers.md) | |
-| Calls exceed 30 s after a restart of all nodes | [Partly open](bug-restart-delays-add-up.md) | Each paused node costs 7 s instead of 12 s. The slow calls after successive crashes spanned two restarts of all nodes |
+| Calls exceed 30 s after a restart of all nodes | [Fixed](bug-restart-delays-add-up.md) | Each paused node costs 4.5 s instead of 12 s. The slow calls after successive crashes spanned two restarts of all nodes |
 | One damaged table block stops all mutations of a container | [Open](bug-damaged-block-stops-mutations.md) | Appending without the counters only postponed it, and is unsafe |
 | Node that alone gets wrong reads keeps its containers | [Fixed](bug-node-with-wrong-reads-keeps-container.md) | |
 | Node that alone cannot checkpoint keeps its containers | [Fixed](bug-failing-checkpoints-keep-container.md) | If its uploads fail, and are not only slow |

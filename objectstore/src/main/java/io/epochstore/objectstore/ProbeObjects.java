@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The temporary objects with which a starting process tests one bucket. Each key holds its creation time, so that any
+ * The temporary objects with which a process tests one bucket. Each key holds its creation time, so that any
  * process can delete what a crashed one left. Thread-safe; requests block.
  */
 public record ProbeObjects(ObjectStore bucket, Environment environment) {
@@ -24,7 +24,9 @@ public record ProbeObjects(ObjectStore bucket, Environment environment) {
     public static final Duration MAX_AGE = Duration.ofMinutes(5);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ProbeObjects.class);
-    private static final Pattern KEY_SYNTAX = Pattern.compile(KEY_PREFIX + "T(\\d{1,18})-\\p{XDigit}{16}");
+    private static final String CHUNK_KEY_PREFIX = "cprobe/";
+    private static final Pattern KEY_SYNTAX = Pattern.compile(
+            "(?:" + KEY_PREFIX + "T|" + CHUNK_KEY_PREFIX + "E)(\\d{1,18})(?:-|/[a-z]+/)\\p{XDigit}{16}");
 
     public static boolean isProbeKey(String key) {
         return KEY_SYNTAX.matcher(key).matches();
@@ -32,8 +34,12 @@ public record ProbeObjects(ObjectStore bucket, Environment environment) {
 
     /** Returns a key that has never existed. */
     public String generateKey() {
-        return KEY_PREFIX + "T" + getTimeMillis() + "-"
-                + HexFormat.of().toHexDigits(environment.random().nextLong());
+        return KEY_PREFIX + "T" + getTimeMillis() + "-" + generateSuffix();
+    }
+
+    /** Returns a new key with the form of a container's chunks of {@code kind}, so that a policy or proxy rule for those matches it. */
+    public String generateChunkKey(String kind) {
+        return CHUNK_KEY_PREFIX + "E" + getTimeMillis() + "/" + kind + "/" + generateSuffix();
     }
 
     /** Deletes {@code keys}. After a failure, they remain for {@link #deleteExpiredObjects}. */
@@ -47,15 +53,23 @@ public record ProbeObjects(ObjectStore bucket, Environment environment) {
 
     /** Lists the probe objects, and deletes those older than {@link #MAX_AGE}. */
     public void deleteExpiredObjects() {
+        List.of(KEY_PREFIX, CHUNK_KEY_PREFIX).forEach(this::deleteExpiredObjects);
+    }
+
+    private void deleteExpiredObjects(String prefix) {
         String cursor = null;
         do {
-            ListPage page = bucket.list(KEY_PREFIX, cursor);
+            ListPage page = bucket.list(prefix, cursor);
             deleteObjects(page.objects().stream()
                     .map(ListPage.Entry::key)
                     .filter(this::isExpired)
                     .toList());
             cursor = page.nextCursor();
         } while (cursor != null);
+    }
+
+    private String generateSuffix() {
+        return HexFormat.of().toHexDigits(environment.random().nextLong());
     }
 
     private boolean isExpired(String key) {

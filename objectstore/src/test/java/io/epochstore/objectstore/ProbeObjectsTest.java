@@ -15,9 +15,10 @@ class ProbeObjectsTest {
         var bucket = new InMemoryObjectStore(timeMillis::get);
         var probes = new ProbeObjects(bucket, SystemEnvironment.create());
         String expiredKey = probes.generateKey();
+        String expiredChunkKey = probes.generateChunkKey("log");
         timeMillis.addAndGet(ProbeObjects.MAX_AGE.toMillis());
         String recentKey = probes.generateKey();
-        for (String key : List.of(expiredKey, recentKey, "probe/foreign")) {
+        for (String key : List.of(expiredKey, expiredChunkKey, recentKey, "probe/foreign")) {
             bucket.create(key, Unpooled.wrappedBuffer(new byte[1]));
         }
 

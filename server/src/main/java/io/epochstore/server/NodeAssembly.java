@@ -298,7 +298,7 @@ public final class NodeAssembly {
         @Override
         public boolean onTick(Duration delay, boolean peerSuspectsStore) {
             boolean becameSlow = probes.recordSchedulingDelay(delay);
-            host.onTick(ClusterAgent.TICK_INTERVAL, store.pollUploadFailure());
+            host.onTick(ClusterAgent.TICK_INTERVAL);
             clients.onTick();
             reads.onTick();
             StoreHealth previous = store.getHealth();

@@ -5,6 +5,7 @@ import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.server.assignment.EpochPositions;
+import io.epochstore.server.heartbeat.PeerHealth;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,11 @@ final class ContainerHistory {
     private long target = NO_MEMBER;
     private boolean pinned;
 
+    /** How often the container has moved for a stall since it last made progress. */
+    private int stallCount;
+
+    private long lastWaitNanos;
+
     /** When a handoff last began or ended, or the container was pinned. */
     private OptionalLong transitionNanos = OptionalLong.empty();
 
@@ -38,7 +44,20 @@ final class ContainerHistory {
         return arrivals;
     }
 
+    int getStallCount() {
+        return stallCount;
+    }
+
+    void recordStall() {
+        stallCount++;
+    }
+
     void recordReport(long member, HostedContainer report, long nowNanos) {
+        if (report.getState() != HostedContainer.State.SERVING || report.getWaitMillis() > 0) {
+            lastWaitNanos = nowNanos;
+        } else if (report.getAppendCount() > 0 || nowNanos - lastWaitNanos > PeerHealth.STALL_TIMEOUT.toNanos()) {
+            stallCount = 0;
+        }
         if (report.getState() == HostedContainer.State.SERVING
                 && (latestReport == null
                         || EpochPositions.ORDER.compare(report.getPosition(), latestReport.getPosition()) >= 0)) {

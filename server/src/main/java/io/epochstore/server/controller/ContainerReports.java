@@ -60,7 +60,6 @@ final class ContainerReports {
         return ContainerEntries.isSettledOn(entry, member)
                 && report.getState() == HostedContainer.State.SERVING
                 && report.getPosition().getEpoch() == entry.getEpoch()
-                && report.getWaitMillis() <= PeerHealth.CONGESTED_LATENCY_MILLIS
-                && report.getCheckpointWaitMillis() == 0;
+                && report.getWaitMillis() <= PeerHealth.CONGESTED_LATENCY_MILLIS;
     }
 }

@@ -46,8 +46,8 @@ final class Controller {
     private final Election election = new Election(membership);
 
     private final ContainerReports reports = new ContainerReports();
-    private final ProgressPolicy progress =
-            new ProgressPolicy(containerId -> reports.getHistory(containerId).getArrivals());
+    private final StallPolicy stalls = new StallPolicy(reports);
+    private final ClientPathCheck clientPaths = new ClientPathCheck(reports);
     private final Timer weightRecovery = new Timer();
     private final Timer joinQuietPeriod = new Timer();
     private final Timer registrationQuietPeriod = new Timer();
@@ -112,6 +112,11 @@ final class Controller {
         registrations = ImmutableMap.copyOf(view.registrations());
     }
 
+    /** See {@link Election#recordEarlierSilence}. */
+    void recordEarlierSilence(long controller) {
+        election.recordEarlierSilence(controller);
+    }
+
     /** Returns whether this member, which is not the controller, may replace the controller. */
     boolean mayClaim(Observation cluster) {
         return election.mayClaim(cluster);
@@ -125,7 +130,7 @@ final class Controller {
     /** Returns whether a pass over the containers would change nothing, apart from loads and timeouts. Visits no container. */
     private boolean isSettled(Assignment.Builder next, LiveMembers members, Observation cluster) {
         if (reports.hasUnsettledReport()
-                || progress.hasTrials()
+                || clientPaths.isRunning()
                 || !cluster.view().assignment().equals(settledAssignment)) {
             return false;
         }
@@ -149,7 +154,8 @@ final class Controller {
         if (coldStartPending) {
             balancingPause.extendDeadline(SETTLING_PERIOD, nowNanos);
         } else {
-            progress.updateTrials(next, members, cluster);
+            stalls.moveStalledContainers(next, members, cluster);
+            clientPaths.updateChecks(next, members, cluster);
             members.updateHealths(recoveryDue);
             settledPlacements = members.getPlacements();
             placeContainers(next, members, cluster);

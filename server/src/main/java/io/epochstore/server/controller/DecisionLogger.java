@@ -95,8 +95,7 @@ final class DecisionLogger {
         }
         String format = "Node {} is excluded from placement: {}";
         switch (current) {
-            case STALLED ->
-                LOG.warn(format, member.getNodeId(), "a container stalled there, and works on another node");
+            case STALLED -> LOG.warn(format, member.getNodeId(), "two containers have stalled there");
             case UNUSABLE -> LOG.warn(format, member.getNodeId(), "clients cannot use " + member.getClientAddress());
             case SLOW -> LOG.warn(format, member.getNodeId(), "its probes are much slower than those of most nodes");
             case WRONG_READS ->

@@ -27,6 +27,11 @@ final class Election {
         return !health.isFailed() && !health.heartbeat().getResigned();
     }
 
+    /** Gives {@code controller} no grace period, because the observer has already waited for it. */
+    void recordEarlierSilence(long controller) {
+        observedController = controller;
+    }
+
     void observeController(Observation cluster) {
         // A member that returns from a partition still holds the silences of that partition.
         boolean isLive = cluster.view().isLive(cluster.self());

@@ -141,22 +141,30 @@ final class LiveMembers {
                 && isFaultLocal(member, this::isImpaired);
     }
 
-    /** Gives {@code member} no container in this round, because a trial has yet to show whether it works. */
+    /** Gives {@code member} no container in this round, because a {@link ClientPathCheck} has yet to show whether clients reach it. */
     void addSuspect(long member) {
         suspects.add(member);
     }
 
-    /** Records that a container had {@code fault} on {@code member}, and works on another. If it {@code mayWork}, it keeps its containers. */
-    void recordFault(long member, Exclusion fault, boolean mayWork) {
-        if (!entries.containsKey(member) || getHealth(member).isExcluded()) {
+    /** Starts the backoff of {@code member}. If {@code mayExclude}, a stall that follows a recent one excludes the member. */
+    void recordStall(long member, boolean mayExclude) {
+        recordFault(member, Exclusion.STALLED, mayExclude && getState(member).hasStalledRecently(cluster.nowNanos()));
+    }
+
+    /** Starts the backoff of {@code member}, which some clients cannot reach. Excludes it if {@code allStopped} and no append arrives. */
+    void recordLostClients(long member, boolean allStopped) {
+        if (entries.containsKey(member)) {
+            recordFault(member, Exclusion.UNUSABLE, allStopped && !receivesAppends(member));
+        }
+    }
+
+    private void recordFault(long member, Exclusion fault, boolean excludes) {
+        if (getHealth(member).isExcluded()) {
             return;
         }
-        boolean keepsContainers = mayWork || (fault == Exclusion.UNUSABLE && receivesAppends(member));
-        if (!keepsContainers && !getOtherDestinations(member).isEmpty()) {
+        if (excludes && !getOtherDestinations(member).isEmpty()) {
             faultsByMember.put(member, fault);
-        } else if (fault == Exclusion.STALLED
-                ? !getState(member).isInBackoffAfterStall(member, cluster.nowNanos())
-                : keepsContainers) {
+        } else {
             getState(member).recordFault(fault, cluster.nowNanos());
         }
     }
@@ -206,6 +214,7 @@ final class LiveMembers {
         // The probes of a member that has just returned still describe its failure.
         boolean returning = !getHealth(member).isExcluded()
                 && getState(member).isInBackoff(member, cluster.nowNanos())
+                && !getState(member).isInBackoffAfterStall(member, cluster.nowNanos())
                 && !cluster.view().hasContainers(member);
         if (returning || !cluster.getHealth(member).isAlive()) {
             return HealthPolicy.Status.UNKNOWN;

@@ -100,10 +100,12 @@ final class MemberStateMachine {
         }
     }
 
-    /** Starts the backoff that {@code fault} causes. */
+    /** Starts the backoff that {@code fault} causes. The stalls of several containers are one fault. */
     void recordFault(Exclusion fault, long nowNanos) {
-        doubleBackoff(MIN_EXCLUSION_BACKOFF, nowNanos);
-        backoffAfterStall = fault == Exclusion.STALLED;
+        if (fault != Exclusion.STALLED || !isInBackoffAfterStall(incarnation, nowNanos)) {
+            doubleBackoff(MIN_EXCLUSION_BACKOFF, nowNanos);
+            backoffAfterStall = fault == Exclusion.STALLED;
+        }
     }
 
     /** A false suspicion that recurs during its backoff restarts the backoff, even if it caused no failover. */
@@ -162,6 +164,11 @@ final class MemberStateMachine {
 
     boolean isInBackoffAfterStall(long member, long nowNanos) {
         return member == incarnation && backoffAfterStall && backoffPeriod.isRunning(nowNanos);
+    }
+
+    /** Returns whether the latest remembered fault is a stall. */
+    boolean hasStalledRecently(long nowNanos) {
+        return backoffAfterStall && !isHistoryExpired(nowNanos);
     }
 
     /** Returns whether the process is new and its predecessor failed, so that it may fail in the same way. */

@@ -25,14 +25,16 @@ final class BucketRoundTrip implements TransferProbe.Transfer {
     private static final int MAX_PENDING_COUNT = 8;
 
     private final Supplier<List<ObjectStore>> buckets;
+    private final String chunkKind;
     private final byte[] payload;
     private final Environment environment;
     private final Semaphore permits = new Semaphore(MAX_PENDING_COUNT);
     private int sampleCount;
 
-    /** Each of {@code buckets} makes a single attempt for a call. */
-    BucketRoundTrip(Supplier<List<ObjectStore>> buckets, byte[] payload, Environment environment) {
+    /** Each of {@code buckets} makes a single attempt for a call. The keys resemble those of {@code chunkKind}. */
+    BucketRoundTrip(Supplier<List<ObjectStore>> buckets, String chunkKind, byte[] payload, Environment environment) {
         this.buckets = buckets;
+        this.chunkKind = chunkKind;
         this.payload = payload;
         this.environment = environment;
     }
@@ -56,7 +58,7 @@ final class BucketRoundTrip implements TransferProbe.Transfer {
     /** Repeats failed attempts until {@code verified} is done, because a healthy store fails single requests too. */
     private void runRoundTrip(ObjectStore bucket, CompletableFuture<Boolean> verified) {
         try {
-            String key = new ProbeObjects(bucket, environment).generateKey();
+            String key = new ProbeObjects(bucket, environment).generateChunkKey(chunkKind);
             while (!verified.isDone()) {
                 if (tryWriteAndRead(bucket, key)) {
                     verified.complete(true);

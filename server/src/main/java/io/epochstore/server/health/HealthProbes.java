@@ -3,6 +3,7 @@ package io.epochstore.server.health;
 import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.ByteString;
 import io.epochstore.core.bucket.MonitoredBuckets;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.protocol.v1.peer.Member;
@@ -53,9 +54,9 @@ public final class HealthProbes implements AutoCloseable {
                         ProbeResult.Kind.PEER,
                         new PeerEcho(peers, transport, ByteString.copyFrom(PAYLOAD), environment),
                         ProbeResult.Kind.CHUNK_STORE,
-                        new BucketRoundTrip(() -> listBuckets(Role.CHUNK), PAYLOAD, environment),
+                        new BucketRoundTrip(() -> listBuckets(Role.CHUNK), "pack", PAYLOAD, environment),
                         ProbeResult.Kind.LOG_STORE,
-                        new BucketRoundTrip(() -> listBuckets(Role.LOG), PAYLOAD, environment))
+                        new BucketRoundTrip(() -> listBuckets(Role.LOG), "log", PAYLOAD, environment))
                 .forEach((kind, transfer) ->
                         startProbe(kind, new TransferProbe(kind, transfer, environment), onSlowProbe));
     }
@@ -97,7 +98,9 @@ public final class HealthProbes implements AutoCloseable {
         if (peers.get().isEmpty()) {
             return List.of();
         }
-        return buckets.getRecord().listActive(role).stream()
+        // Without log buckets, the chunk buckets hold the logs.
+        BucketRecord record = buckets.getRecord();
+        return record.listActive(record.listActive(role).isEmpty() ? Role.CHUNK : role).stream()
                 .filter(buckets::isHealthy)
                 .map(buckets::getBucket)
                 .toList();

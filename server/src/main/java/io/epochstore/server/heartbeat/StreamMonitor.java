@@ -167,7 +167,6 @@ final class StreamMonitor {
                     .clearLoadBytesPerSecond()
                     .clearAppendCount()
                     .clearWaitMillis()
-                    .clearCheckpointWaitMillis()
                     .getPositionBuilder()
                     .clearJournalOffset()
                     .clearLogOffset();

@@ -103,7 +103,7 @@ public final class ContainerHost implements AutoCloseable {
     }
 
     /** Measures progress. Each call counts as {@code interval}, so that a pause of the process is no stall. */
-    public void onTick(Duration interval, boolean uploadFailed) {
+    public void onTick(Duration interval) {
         containerFactory.recordWallClock();
         boolean anyOpened = false;
         for (HostedEntry entry : hosted.values()) {
@@ -112,9 +112,6 @@ public final class ContainerHost implements AutoCloseable {
                     .getInstance()
                     .flatMap(ContainerInstance::getServingStatus)
                     .filter(serving -> !serving.isDamaged());
-            entry.progress()
-                    .recordCheckpoint(
-                            status.filter(ContainerStatus::checkpointOverdue).isPresent(), uploadFailed, interval);
             if (status.isPresent()) {
                 anyOpened |= entry.progress()
                         .recordServing(status.get().hint(), status.get().commitPending(), interval);
@@ -301,7 +298,6 @@ public final class ContainerHost implements AutoCloseable {
                                 .setPosition(claim)))
                 .map(builder -> builder.setContainerId(containerId)
                         .setWaitMillis(waitMillis)
-                        .setCheckpointWaitMillis(entry.progress().getCheckpointWaitMillis())
                         .build());
     }
 

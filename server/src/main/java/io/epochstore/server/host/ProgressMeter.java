@@ -4,7 +4,7 @@ import io.epochstore.core.api.TakeoverHint;
 import java.time.Duration;
 
 /**
- * Measures for how long one container has waited on this node, to open, commit or checkpoint. The time spans instances, so that
+ * Measures for how long one container has waited on this node, to open or to commit. The time spans instances, so that
  * epochs that fail repeatedly do not look like progress. Not thread-safe.
  */
 final class ProgressMeter {
@@ -12,7 +12,6 @@ final class ProgressMeter {
     private boolean opened;
     private boolean waiting;
     private long waitMillis;
-    private long checkpointWaitMillis;
 
     /** Records an {@code interval} without a serving instance. {@code mustServe} says whether clients wait for one. */
     void recordNotServing(boolean mustServe, Duration interval) {
@@ -34,15 +33,6 @@ final class ProgressMeter {
         return firstOpen;
     }
 
-    /**
-     * Only a failed upload starts this wait, since a move makes a saturated store slower. Commits do not end it, since small
-     * appends may still fit while larger ones are refused or left unread.
-     */
-    void recordCheckpoint(boolean overdue, boolean uploadFailed, Duration interval) {
-        checkpointWaitMillis =
-                overdue && (uploadFailed || checkpointWaitMillis > 0) ? checkpointWaitMillis + interval.toMillis() : 0;
-    }
-
     /** Records that another container has opened. Takeovers queue for memory, so that is progress for all of them. */
     void recordOtherTakeover() {
         if (!opened) {
@@ -52,9 +42,5 @@ final class ProgressMeter {
 
     long getWaitMillis() {
         return waiting ? waitMillis : 0;
-    }
-
-    long getCheckpointWaitMillis() {
-        return checkpointWaitMillis;
     }
 }

@@ -99,6 +99,11 @@ final class CopyCheck {
                 || context.getScheduler().await(context.coordinator().compareAndSetAssignment(view, next.build()));
     }
 
+    /** Returns whether a member has used the endpoints of this node's buckets. */
+    boolean isKnownEndpoint(ClusterView view) {
+        return view.assignment().getStoreIdentity().getEndpointHashesList().contains(endpointHash);
+    }
+
     /** Returns the store id, bucket names, creation times and endpoints of this node's store, which may be a copy. */
     StoreIdentity establishAttributes(ClusterView view) {
         StoreIdentity.Builder identity = StoreIdentity.newBuilder()
@@ -130,12 +135,10 @@ final class CopyCheck {
 
     private UUID establishStoreId(ClusterView view, Consumer<Status> verifier) {
         BucketRecord buckets = context.directory().getRecord();
-        boolean isKnownEndpoint =
-                view.assignment().getStoreIdentity().getEndpointHashesList().contains(endpointHash);
         return context.ownership()
                 .establishStoreId(
                         buckets,
-                        owner -> isKnownEndpoint && isRecordedStore(view, owner),
+                        owner -> isKnownEndpoint(view) && isRecordedStore(view, owner),
                         owner -> isRecordedStore(view, owner),
                         status -> {
                             status.verifyAddedBuckets(buckets);

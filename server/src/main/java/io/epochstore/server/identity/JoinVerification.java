@@ -7,6 +7,7 @@ import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
 import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.assignment.CoordinationException;
 import io.epochstore.server.heartbeat.FailureDetector;
 import io.grpc.Status;
 import io.netty.buffer.Unpooled;
@@ -25,13 +26,15 @@ final class JoinVerification {
     /** The number of members that have been asked doubles at this interval. */
     private static final Duration ESCALATION_INTERVAL = Duration.ofMillis(250);
 
-    /** How long the answer of a member without a ZooKeeper session is awaited. */
-    private static final Duration UNREGISTERED_TIMEOUT = Duration.ofSeconds(2);
+    /** How long the answer of a member is awaited if it has no ZooKeeper session, or does not answer through ZooKeeper either. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(2);
 
     private final IdentityContext context;
     private final JoinTransport transport;
     private final long bootstrapNode;
     private final List<Member> verifiers;
+    private final ClusterView view;
+    private final boolean isKnownEndpoint;
     private final List<Call> calls = new ArrayList<>();
 
     /** What the members answered. An earlier constant overrides the later ones. */
@@ -46,7 +49,10 @@ final class JoinVerification {
 
     private record Call(Member verifier, long startNanos, CompletableFuture<Outcome> outcome) {}
 
-    JoinVerification(IdentityContext context, JoinTransport transport, ClusterView view) {
+    /** @param isKnownEndpoint whether members have used the endpoints of this node's buckets */
+    JoinVerification(IdentityContext context, JoinTransport transport, ClusterView view, boolean isKnownEndpoint) {
+        this.view = view;
+        this.isKnownEndpoint = isKnownEndpoint;
         this.context = context;
         this.transport = transport;
         this.bootstrapNode =
@@ -85,14 +91,7 @@ final class JoinVerification {
     private Outcome askVerifiers(VerifyJoinRequest request) {
         while (true) {
             for (Member verifier : verifiers.subList(calls.size(), Math.min(verifiers.size(), 2 * calls.size() + 1))) {
-                calls.add(new Call(
-                        verifier,
-                        context.environment().clock().nanoTime(),
-                        transport
-                                .requestVerification(verifier, request)
-                                .handle((response, failure) -> failure == null
-                                        ? toOutcome(response)
-                                        : toOutcome(Status.fromThrowable(failure)))));
+                calls.add(startCall(verifier, request));
             }
             CompletableFuture<?>[] pending = calls.stream()
                     .map(Call::outcome)
@@ -117,9 +116,45 @@ final class JoinVerification {
         }
     }
 
+    private Call startCall(Member verifier, VerifyJoinRequest request) {
+        long startNanos = context.environment().clock().nanoTime();
+        CompletableFuture<Outcome> outcome = transport
+                .requestVerification(verifier, request)
+                .handle((response, failure) ->
+                        failure == null ? toOutcome(response) : toOutcome(Status.fromThrowable(failure)));
+        // A node with another endpoint may be on a copy, so it waits for the end of the session. Only a member relays
+        // heartbeats.
+        if (isKnownEndpoint && view.findMember(verifier.getIncarnation()).isPresent()) {
+            context.getScheduler().start("poll-verifier", () -> abandonCallIfSilent(verifier, outcome));
+        }
+        return new Call(verifier, startNanos, outcome);
+    }
+
+    /** A paused member keeps its session for several seconds. It has failed if it answers neither directly nor through ZooKeeper. */
+    private void abandonCallIfSilent(Member verifier, CompletableFuture<Outcome> outcome) {
+        try {
+            if (context.getScheduler().awaitCompletion(outcome, ESCALATION_INTERVAL)) {
+                return;
+            }
+            long sequence = pollHeartbeatSequence(verifier);
+            if (!context.getScheduler().awaitCompletion(outcome, SILENCE_TIMEOUT)
+                    && pollHeartbeatSequence(verifier) == sequence) {
+                outcome.complete(Outcome.NO_VERIFIER);
+            }
+        } catch (CoordinationException _) {
+            // The outcome stays undecided, and the next attempt polls again.
+        }
+    }
+
+    private long pollHeartbeatSequence(Member verifier) {
+        return context.getScheduler()
+                .await(context.coordinator().pollHeartbeat(verifier))
+                .getSequence();
+    }
+
     private Outcome getOutcome(Call call) {
         boolean awaited = !call.outcome().isDone()
-                && context.environment().clock().nanoTime() - call.startNanos() < UNREGISTERED_TIMEOUT.toNanos();
+                && context.environment().clock().nanoTime() - call.startNanos() < SILENCE_TIMEOUT.toNanos();
         boolean registered = context.coordinator()
                 .getView()
                 .registrations()

@@ -16,25 +16,18 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Records the requests to one bucket in the node's metrics, and its failed reads and uploads. Thread-safe. */
+/** Records the requests to one bucket in the node's metrics, and its failed reads. Thread-safe. */
 final class MeteredBucket extends ForwardingObjectStore {
     private final StoreRequestMetrics createMetrics;
     private final StoreRequestMetrics readMetrics;
     private final StoreRequestMetrics deleteMetrics;
     private final StoreRequestMetrics listMetrics;
     private final FailedReadTracker failedReads;
-    private final BiConsumer<String, Throwable> onFailedUpload;
 
-    MeteredBucket(
-            ObjectStore delegate,
-            MeterRegistry registry,
-            FailedReadTracker failedReads,
-            BiConsumer<String, Throwable> onFailedUpload) {
+    MeteredBucket(ObjectStore delegate, MeterRegistry registry, FailedReadTracker failedReads) {
         super(delegate);
-        this.onFailedUpload = onFailedUpload;
         this.failedReads = failedReads;
         this.createMetrics = new StoreRequestMetrics(registry, "create");
         this.readMetrics = new StoreRequestMetrics(registry, "read");
@@ -44,20 +37,12 @@ final class MeteredBucket extends ForwardingObjectStore {
 
     @Override
     public CreateResult create(String key, ByteBuf content) {
-        try {
-            return createMetrics.measureRequest(() -> delegate.create(key, content));
-        } catch (ObjectStoreException failure) {
-            onFailedUpload.accept(key, failure);
-            throw failure;
-        }
+        return createMetrics.measureRequest(() -> delegate.create(key, content));
     }
 
     @Override
     public CompletableFuture<CreateResult> createAsync(String key, ByteBuf content, Scheduler scheduler) {
-        CompletableFuture<CreateResult> request =
-                createMetrics.measureAsyncRequest(() -> delegate.createAsync(key, content, scheduler));
-        Futures.addCallback(request, _ -> {}, failure -> onFailedUpload.accept(key, failure));
-        return request;
+        return createMetrics.measureAsyncRequest(() -> delegate.createAsync(key, content, scheduler));
     }
 
     @Override

@@ -1,27 +1,20 @@
 package io.epochstore.server.storehealth;
 
-import com.google.common.cache.CacheBuilder;
 import io.epochstore.core.bucket.BucketConnector;
 import io.epochstore.core.bucket.BucketStatus;
 import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Role;
-import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
-import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.runtime.Environment;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -53,10 +46,6 @@ public final class StoreMonitor {
     private final HealthTracker storeHealth = new HealthTracker();
     private final HealthTracker logHealth = new HealthTracker();
     private final FailedReadTracker failedReads = new FailedReadTracker();
-    private final AtomicBoolean uploadFailed = new AtomicBoolean();
-
-    private final Set<String> failedUploadKeys = Collections.newSetFromMap(
-            CacheBuilder.newBuilder().maximumSize(1024).<String, Boolean>build().asMap());
 
     private int gaugeCount;
 
@@ -68,8 +57,7 @@ public final class StoreMonitor {
             Environment environment,
             MeterRegistry registry) {
         this.registry = registry;
-        UnaryOperator<ObjectStore> addMetrics =
-                bucket -> new MeteredBucket(bucket, registry, failedReads, this::recordFailedUpload);
+        UnaryOperator<ObjectStore> addMetrics = bucket -> new MeteredBucket(bucket, registry, failedReads);
         this.buckets = new MonitoredBuckets(
                 cluster,
                 formatBuckets.stream().map(addMetrics).toList(),
@@ -105,22 +93,6 @@ public final class StoreMonitor {
     /** Returns, once, a chunk whose GET has failed and has not succeeded for several seconds, although its bucket answers. */
     public Optional<String> pollUnreadableKey() {
         return failedReads.pollKey(PARTIAL_STALL_TICKS);
-    }
-
-    /** Returns whether the PUT of a chunk has failed again since the previous call. A busy store also throttles, or fails single PUTs. */
-    public boolean pollUploadFailure() {
-        return uploadFailed.getAndSet(false);
-    }
-
-    private void recordFailedUpload(String key, Throwable failure) {
-        if (failure instanceof ObjectStoreException error
-                && error.getKind() != ObjectStoreException.Kind.THROTTLED
-                && ChunkKey.parse(key)
-                        .filter(chunk -> !(chunk instanceof LogKey))
-                        .isPresent()
-                && !failedUploadKeys.add(key)) {
-            uploadFailed.set(true);
-        }
     }
 
     /**

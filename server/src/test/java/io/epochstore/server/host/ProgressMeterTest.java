@@ -22,25 +22,6 @@ class ProgressMeterTest {
     }
 
     @Test
-    void commitDoesNotEndTheWaitForAnOverdueCheckpoint() {
-        for (long logOffset = 1; logOffset <= 3; logOffset++) {
-            meter.recordCheckpoint(true, logOffset == 1, INTERVAL);
-            meter.recordServing(new TakeoverHint(1, 0, logOffset), false, INTERVAL);
-        }
-        assertThat(meter.getCheckpointWaitMillis()).isEqualTo(3_000);
-        assertThat(meter.getWaitMillis()).isZero();
-
-        meter.recordCheckpoint(false, true, INTERVAL);
-        assertThat(meter.getCheckpointWaitMillis()).isZero();
-    }
-
-    @Test
-    void slowCheckpointWithoutAFailedUploadIsNoWait() {
-        meter.recordCheckpoint(true, false, INTERVAL);
-        assertThat(meter.getCheckpointWaitMillis()).isZero();
-    }
-
-    @Test
     void epochsThatOpenButNeverCommitAreNoProgress() {
         for (long epoch = 1; epoch <= 3; epoch++) {
             assertThat(meter.recordServing(new TakeoverHint(epoch, 0, 0), false, INTERVAL))

@@ -10,6 +10,7 @@ import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.peer.Exclusion;
+import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.Failover;
@@ -349,10 +350,31 @@ class FailoverScenarioTest {
 
     @Test
     void callIsServedWithinTheBoundAlthoughManyRestartedNodesPause() {
-        Duration latency = measureLatencyDuringPausedRestarts(5);
+        assertThat(measureLatencyDuringPausedRestarts(5)).isLessThan(MAX_CALL_LATENCY);
+    }
 
-        KnownBug.expectFailure(
-                "bug-restart-delays-add-up", () -> assertThat(latency).isLessThan(MAX_CALL_LATENCY));
+    /** A member that answers through ZooKeeper runs, so the node must not bypass its verification. */
+    @Test
+    void nodeThatReachesMembersOnlyThroughZooKeeperDoesNotBecomeTheBootstrapNode() {
+        ClusterSimulation.runScript(0, 2, run -> {
+            SimulatedCluster cluster = run.getCluster();
+            AssignmentObserver assignments = cluster.getAssignments();
+            Member bootstrapNode =
+                    assignments.getAssignment().getStoreIdentity().getBootstrapNode();
+            String host = findOtherNode(cluster, bootstrapNode.getNodeId());
+            Cancellable crash = run.crashNode(host);
+            Cancellable fault = cluster.getNetwork()
+                    .addFault(new LinkFault(LinkFault.Kind.DROP, List.of(host), cluster.getNodeHosts()));
+            crash.cancel();
+
+            assertThat(run.waitUntil(() -> !assignments
+                            .getAssignment()
+                            .getStoreIdentity()
+                            .getBootstrapNode()
+                            .equals(bootstrapNode)))
+                    .isFalse();
+            fault.cancel();
+        });
     }
 
     /** The new node would resign in both cases: it has restarted after a failure, or it also hears its peer only through ZooKeeper. */

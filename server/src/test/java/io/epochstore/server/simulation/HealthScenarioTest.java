@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -150,8 +151,40 @@ class HealthScenarioTest {
                 })));
     }
 
+    /** No container is used, so only the probes can show the fault and its end. */
+    @ParameterizedTest
+    @CsvSource({"log, TRANSIENT", "pack, TRANSIENT", "pack, THROTTLED"})
+    void nodeWhosePutsOfOneKindFailIsExcludedUntilTheySucceed(String chunkKind, ObjectStoreException.Kind errorKind) {
+        ClusterSimulation.runScript(0, 3, run -> {
+            run.getScheduler().sleep(SETTLING_PERIOD);
+            AssignmentObserver assignments = run.getCluster().getAssignments();
+            String victim = run.getFirstSegmentOwner();
+            failPuts(run, List.of(victim), chunkKind, errorKind);
+
+            run.getScheduler().sleep(Duration.ofSeconds(15));
+            for (int second = 0; second < 400; second++) {
+                assertThat(assignments.countContainers(victim)).isZero();
+                run.getScheduler().sleep(Duration.ofSeconds(1));
+            }
+            assertThat(listReducedNodes(run)).containsExactly(victim);
+
+            run.getCluster().getStore().setFaultInjector(_ -> new StoreFault.None());
+            assertThat(run.waitUntil(() -> listReducedNodes(run).isEmpty())).isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log", "pack"})
+    void putsOfOneKindThatFailOnAllNodesChangeNothing(String chunkKind) {
+        assertAssignmentIsUnchanged(run -> {
+            failPuts(run, run.getCluster().getNodeHosts(), chunkKind, ObjectStoreException.Kind.THROTTLED);
+            run.getScheduler().sleep(Duration.ofSeconds(60));
+            run.getCluster().getStore().setFaultInjector(_ -> new StoreFault.None());
+        });
+    }
+
     @Test
-    void healthyNodeSendsThreeProbeRequestsInFiveSecondsAndLeavesNoObject() {
+    void healthyNodeSendsSixProbeRequestsInFiveSecondsAndLeavesNoObject() {
         ClusterSimulation.runScript(0, 2, run -> {
             String host = run.getFirstSegmentOwner();
             List<StoreRequest.Operation> operations = new ArrayList<>();
@@ -162,7 +195,7 @@ class HealthScenarioTest {
             });
             run.getScheduler().sleep(Duration.ofSeconds(100));
 
-            assertThat(operations).hasSizeBetween(3 * 18, 3 * 20);
+            assertThat(operations).hasSizeBetween(6 * 18, 6 * 20);
             assertThat(run.waitUntil(() -> run.getCluster().getStore().getBackingStore().getObjects().keySet().stream()
                             .noneMatch(ProbeObjects::isProbeKey)))
                     .isTrue();
@@ -200,6 +233,17 @@ class HealthScenarioTest {
                     && request.key().matches("probe/.*|.*/(log|pack|segment)/.*");
             return affected ? fault.get() : new StoreFault.None();
         });
+    }
+
+    private static void failPuts(
+            ClusterSimulation run, List<String> hosts, String chunkKind, ObjectStoreException.Kind errorKind) {
+        run.getCluster()
+                .getStore()
+                .setFaultInjector(request -> hosts.contains(request.clientName())
+                                && request.operation() == StoreRequest.Operation.CREATE
+                                && request.key().matches("c[^/]*/E\\d+/" + chunkKind + "/.*")
+                        ? new StoreFault.Fail(errorKind)
+                        : new StoreFault.None());
     }
 
     private static SimulatedProcess getProcess(ClusterSimulation run, String host) {

@@ -141,22 +141,6 @@ class StoreMonitorTest {
     }
 
     @Test
-    void onlyARepeatedFailureOfOneChunkIsAnUploadFailure() {
-        runScenario((monitor, _) -> {
-            failingMethods.add("create");
-            List<Boolean> reports = new ArrayList<>();
-            for (String name : List.of("log/O0", "log/O0", "pack/O0", "pack/O1", "pack/O0")) {
-                assertThatThrownBy(() ->
-                                monitor.getStore().create("c0/E1/" + name + ".b1", Unpooled.wrappedBuffer(new byte[1])))
-                        .isInstanceOf(ObjectStoreException.class);
-                reports.add(monitor.pollUploadFailure());
-            }
-
-            assertThat(reports).containsExactly(false, false, false, false, true);
-        });
-    }
-
-    @Test
     void outageOfAnotherBucketDoesNotExplainAFailedRead() {
         new Simulation(1).run(environment -> {
             String chunkKey = "c0/E1/pack/O0.b0";

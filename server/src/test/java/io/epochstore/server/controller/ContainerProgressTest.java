@@ -9,21 +9,21 @@ import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.MemberEntry;
-import io.epochstore.protocol.v1.peer.ProbeResult;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ProgressPolicyTest extends ControllerFixture {
+/** Containers that stall, or whose appends stop, on members whose probes succeed. */
+class ContainerProgressTest extends ControllerFixture {
     private final long[] owners = new long[CONTAINER_COUNT];
     private final long[] appendCounts = new long[CONTAINER_COUNT];
     private final long[] waitMillis = new long[CONTAINER_COUNT];
@@ -78,33 +78,6 @@ class ProgressPolicyTest extends ControllerFixture {
     }
 
     @Test
-    void containerWithAnOverdueCheckpointMovesAndExcludesNobody() {
-        long owner = assignment.getContainers(0).getOwner();
-        reportOverdueCheckpoints(owner, containerId -> containerId == 0);
-        runForSeconds(5);
-
-        assertThat(assignment.getContainers(0).getOwner()).isNotEqualTo(owner);
-        assertThat(countContainers(owner)).isEqualTo(3);
-        assertThat(getExclusions()).isEmpty();
-    }
-
-    @Test
-    void overdueCheckpointsOfAllMembersMoveNothing() {
-        assignment.getContainersList().forEach(entry -> reportOverdueCheckpoints(entry.getOwner(), _ -> true));
-        runForSeconds(60);
-
-        assertThat(countMoves()).isZero();
-    }
-
-    private void reportOverdueCheckpoints(long member, IntPredicate isOverdue) {
-        heartbeatEdits.put(
-                member,
-                heartbeat -> heartbeat.getContainersBuilderList().stream()
-                        .filter(report -> isOverdue.test(report.getContainerId()))
-                        .forEach(report -> report.setCheckpointWaitMillis(PeerHealth.STALL_TIMEOUT.toMillis())));
-    }
-
-    @Test
     void containerThatStallsOnTwoMembersReachesAThird() {
         registerMember(4, "node-4");
         registerMember(5, "node-5");
@@ -116,19 +89,45 @@ class ProgressPolicyTest extends ControllerFixture {
             }
             return containerId == 0 && faultyMembers.contains(member);
         };
-        runForSeconds(13);
-        assertThat(faultyMembers)
-                .hasSize(2)
-                .contains(assignment.getContainers(0).getOwner());
+        runForSeconds(19);
 
-        faultyMembers.forEach(member -> probeMillis.put(member, ProbeResult.Kind.CHUNK_STORE, 10_000L));
-        runForSeconds(1);
-
+        assertThat(faultyMembers).hasSize(2);
         assertThat(assignment.getContainers(0).getOwner()).isNotIn(faultyMembers);
+        assertThat(getExclusions()).isEmpty();
     }
 
     @Test
-    void suspectReceivesNoContainerWhileTrialAwaitsAppend() {
+    void containerThatStallsEverywhereVisitsOnlyMostMembers() {
+        LongStream.rangeClosed(4, 6).forEach(member -> registerMember(member, "node-" + member));
+        runForSeconds(60);
+        Set<Long> visitedMembers = new HashSet<>();
+        stalls = (member, containerId) -> {
+            if (containerId == 0) {
+                visitedMembers.add(member);
+            }
+            return containerId == 0;
+        };
+        for (int second = 0; second < 600; second++) {
+            runForSeconds(1);
+            assertThat(getExclusions()).isEmpty();
+        }
+
+        assertThat(visitedMembers).hasSize(4);
+    }
+
+    @Test
+    void containerThatHasCommittedSinceItsLastStallMovesAgain() {
+        for (int round = 0; round < 2; round++) {
+            long owner = assignment.getContainers(0).getOwner();
+            stalls = (member, containerId) -> member == owner && containerId == 0;
+            runForSeconds(7);
+
+            assertThat(assignment.getContainers(0).getOwner()).isNotEqualTo(owner);
+        }
+    }
+
+    @Test
+    void stalledMemberReceivesNoContainerAlthoughNoAppendFollows() {
         Assignment initial = assignment;
         stalls = (member, _) -> member == 2;
         receivesAppends = (_, containerId) -> initial.getContainers(containerId).getOwner() != 2;
