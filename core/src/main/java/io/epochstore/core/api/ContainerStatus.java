@@ -51,6 +51,7 @@ public record ContainerStatus(
      *
      * @param packCount the live packs at compaction's latest scan
      * @param packedBytes the live bytes in those packs
+     * @param overdueBytes the part of them that arrived after their segments needed compaction
      */
     public record Backlog(
             int liveLogChunks,
@@ -59,10 +60,11 @@ public record ContainerStatus(
             int tableChunks,
             long packCount,
             long packedBytes,
+            long overdueBytes,
             long oldestPackAgeMillis,
             GcStatus gc) {
         public static final Backlog NONE =
-                new Backlog(0, 0, 0, 0, 0, 0, 0, new GcStatus(0, 0, 0, 0, 0, 0, false, false, AuditStatus.NONE));
+                new Backlog(0, 0, 0, 0, 0, 0, 0, 0, new GcStatus(0, 0, 0, 0, 0, 0, false, false, AuditStatus.NONE));
     }
 
     /**

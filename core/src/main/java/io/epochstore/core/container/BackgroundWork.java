@@ -129,6 +129,7 @@ final class BackgroundWork {
                 journal.tables().size(),
                 packs.packCount(),
                 packs.packedBytes(),
+                compactor.getOverdueBytes(),
                 packs.packCount() == 0 ? 0 : getAgeMillis(packs.oldestCreateTimeMillis()),
                 getGcStatus());
     }

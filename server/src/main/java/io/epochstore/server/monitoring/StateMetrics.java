@@ -188,6 +188,10 @@ final class StateMetrics {
                     () -> status.backlog().packCount());
             addGauge("pack.bytes", "Live bytes in packs", () -> status.backlog().packedBytes());
             addGauge(
+                    "pack.overdue.bytes",
+                    "Bytes that arrived after their segments needed compaction",
+                    () -> status.backlog().overdueBytes());
+            addGauge(
                     "pack.age.seconds",
                     "The age of the oldest pack",
                     () -> status.backlog().oldestPackAgeMillis() / 1e3);

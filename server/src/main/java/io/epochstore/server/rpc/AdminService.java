@@ -289,6 +289,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 .setLiveLogAgeMillis(backlog.liveLogAgeMillis())
                 .setPackChunkCount(backlog.packCount())
                 .setPackBytes(backlog.packedBytes())
+                .setOverduePackBytes(backlog.overdueBytes())
                 .setOldestPackAgeMillis(backlog.oldestPackAgeMillis())
                 .setGarbageChunkCount(backlog.gc().garbageChunks())
                 .setGarbageBytes(backlog.gc().garbageBytes())

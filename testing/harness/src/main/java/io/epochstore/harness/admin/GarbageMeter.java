@@ -24,6 +24,7 @@ public final class GarbageMeter {
     private long backlogDeletedCount;
     private long peakBytes;
     private long maxAgeMillis;
+    private long peakOverdueBytes;
 
     /** Creates a meter for a run with mass truncations at {@code truncationTimesMicros}, which may be empty. */
     public GarbageMeter(List<Long> truncationTimesMicros) {
@@ -48,12 +49,15 @@ public final class GarbageMeter {
         peakBytes = Math.max(
                 peakBytes,
                 reports.stream().mapToLong(ContainerReport::getGarbageBytes).sum());
+        peakOverdueBytes = Math.max(
+                peakOverdueBytes,
+                reports.stream().mapToLong(ContainerReport::getOverduePackBytes).sum());
         previousMicros = timeMicros;
         previousDeletedCount = deletedCount;
     }
 
     public synchronized GarbageSummary toSummary() {
         Double rate = backlogMicros == 0 ? null : backlogDeletedCount / RunClock.toSeconds(backlogMicros);
-        return new GarbageSummary(rate, peakBytes, maxAgeMillis);
+        return new GarbageSummary(rate, peakBytes, maxAgeMillis, peakOverdueBytes);
     }
 }

@@ -6,5 +6,7 @@ import org.jspecify.annotations.Nullable;
  * The collector's behaviour under load.
  *
  * @param collectedChunksPerSecond null if no backlog was observed
+ * @param peakOverdueBytes the largest backlog of compaction
  */
-public record GarbageSummary(@Nullable Double collectedChunksPerSecond, long peakBytes, long maxAgeMillis) {}
+public record GarbageSummary(
+        @Nullable Double collectedChunksPerSecond, long peakBytes, long maxAgeMillis, long peakOverdueBytes) {}

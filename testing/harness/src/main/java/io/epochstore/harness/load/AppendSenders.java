@@ -24,7 +24,7 @@ import org.HdrHistogram.Histogram;
  * clients, so that no generator thread or client event loop limits the rate.
  */
 final class AppendSenders implements AutoCloseable {
-    /** The size of the appends sent, and the 99th percentile of their delay behind the schedule. */
+    /** The size of the appends sent, and the 99th percentile of their {@link SendLag}. */
     record Result(long sizeBytes, long sendLagP99Micros) {}
 
     private static final double BYTES_PER_SECOND_PER_THREAD = 250e6;
@@ -53,8 +53,10 @@ final class AppendSenders implements AutoCloseable {
         int clientCount = Math.max(
                 countThreads(context, APPENDS_PER_SECOND_PER_CLIENT),
                 Math.ceilDiv(context.workload().clients(), context.shard().count()));
-        // An open loop must not block while a container is unavailable, so the buffers may use half of the heap.
-        config.setAppendBufferBytes(Runtime.getRuntime().maxMemory() / 2 / clientCount);
+        // A blocked sender delays the appends to all containers, so by default the buffers may use half of the heap.
+        long bufferBytes = (long) (context.workload().appendBufferMB() * Workload.BYTES_PER_MB);
+        config.setAppendBufferBytes(
+                bufferBytes > 0 ? bufferBytes : Runtime.getRuntime().maxMemory() / 2 / clientCount);
         clients = Stream.generate(() -> EpochstoreClient.connect(config))
                 .limit(clientCount)
                 .toList();
@@ -104,7 +106,7 @@ final class AppendSenders implements AutoCloseable {
     private Histogram runSender(
             int senderIndex, SegmentSet segments, Interval interval, double startSeconds, LongAdder sentBytes)
             throws InterruptedException {
-        Histogram lagMicros = new Histogram(2);
+        var lag = new SendLag();
         RandomGenerator random = context.createRandom("writer choice " + senderIndex);
         AppendSchedule schedule = schedules.get(senderIndex);
         schedule.generateAppends(startSeconds, startSeconds + interval.toSeconds(), (seconds, segmentIndex, length) -> {
@@ -114,18 +116,16 @@ final class AppendSenders implements AutoCloseable {
                 RunClock.sleepUntil(Math.max(scheduledMicros, nowMicros + MIN_SLEEP_MICROS));
                 nowMicros = RunClock.readMicros();
             }
-            lagMicros.recordValue(nowMicros - scheduledMicros);
+            lag.recordSend(nowMicros - scheduledMicros);
             sentBytes.add(length);
-            segments.getSegment(segmentIndex).submitAppend(length, scheduledMicros, random);
+            lag.addBlockedTime(segments.getSegment(segmentIndex).submitAppend(length, scheduledMicros, random));
         });
-        return lagMicros;
+        return lag.getHistogram();
     }
 
     private static int countThreads(LoadContext context, double appendsPerSecondPerThread) {
         Workload workload = context.workload();
-        double peakBytesPerSecond = context.divideRate(workload.bursts().stream()
-                .mapToDouble(burst -> workload.computeBytesPerSecond(burst.atSeconds()))
-                .reduce(workload.rateMBps() * Workload.BYTES_PER_MB, Math::max));
+        double peakBytesPerSecond = context.divideRate(workload.computePeakBytesPerSecond());
         double threadBytesPerSecond =
                 Math.min(BYTES_PER_SECOND_PER_THREAD, appendsPerSecondPerThread * workload.computeMeanAppendBytes());
         int maxCount =

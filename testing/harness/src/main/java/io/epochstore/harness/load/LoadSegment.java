@@ -69,8 +69,9 @@ final class LoadSegment {
         return context.plan().getRole(index).exempt();
     }
 
-    void submitAppend(int length, long scheduledMicros, RandomGenerator random) {
-        writers.get(random.nextInt(writers.size())).submitAppend(length, scheduledMicros);
+    /** Returns the microseconds for which the client's backpressure has blocked the caller. */
+    long submitAppend(int length, long scheduledMicros, RandomGenerator random) {
+        return writers.get(random.nextInt(writers.size())).submitAppend(length, scheduledMicros);
     }
 
     void addWriters(List<Integer> numbers) throws InterruptedException, ExecutionException {

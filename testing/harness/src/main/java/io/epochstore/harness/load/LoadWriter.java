@@ -1,6 +1,7 @@
 package io.epochstore.harness.load;
 
 import com.google.common.collect.Iterators;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.client.AppendResult;
@@ -19,6 +20,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -65,14 +67,15 @@ final class LoadWriter {
         return number;
     }
 
-    synchronized void submitAppend(int length, long scheduledMicros) {
+    /** Returns the microseconds for which the client's backpressure has blocked the caller. */
+    synchronized long submitAppend(int length, long scheduledMicros) {
         Append append = new Append(number, ++lastSequence, length, scheduledMicros);
         trace.recordSend(append);
         if (buffering || connection == null) {
             buffered.add(append);
-        } else {
-            sendAppend(connection, append);
+            return 0;
         }
+        return sendAppend(connection, append);
     }
 
     /** Discards the pending acknowledgements. Returns false, with no effect, if the writer is already buffering. */
@@ -126,15 +129,25 @@ final class LoadWriter {
         return buffered.peek();
     }
 
-    private void sendAppend(SegmentWriter sender, Append append) {
+    @CanIgnoreReturnValue
+    private long sendAppend(SegmentWriter sender, Append append) {
         inFlight.add(append);
         ByteString payload = createPayload(append);
         WriterDigest digest = sentDigest.add(payload);
         sentDigest = digest;
+        CompletableFuture<AppendResult> acknowledgement =
+                sender.tryAppend(payload).orElse(null);
+        long blockedMicros = 0;
+        if (acknowledgement == null) {
+            long startMicros = RunClock.readMicros();
+            acknowledgement = sender.append(payload);
+            blockedMicros = RunClock.readMicros() - startMicros;
+        }
         Futures.addCallback(
-                sender.append(payload),
+                acknowledgement,
                 result -> onAcknowledged(sender, append, digest, result.offset()),
                 error -> onFailed(sender, append, error));
+        return blockedMicros;
     }
 
     private synchronized void onAcknowledged(

@@ -16,6 +16,7 @@ import io.epochstore.harness.workload.Shard;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -145,6 +146,9 @@ public final class ReportMerger {
         fields.put("ackedAppends", appendCount);
         putRatio("offeredMBps", sumShards(shard -> shard.load().offeredBytes()) / BYTES_PER_MB, seconds);
         putRatio("ackedMBps", sumShards(shard -> shard.statistics().timelyBytes()) / BYTES_PER_MB, seconds);
+        DoubleSummaryStatistics peakLoadRates = Timeline.summarizePeakLoadRates(cluster, shards);
+        putNumber("peakLoadMinMBps", peakLoadRates.getMin());
+        putNumber("peakLoadMaxMBps", peakLoadRates.getMax());
         putRatio(
                 "sustainedMBps",
                 acknowledgedBytes / BYTES_PER_MB,
@@ -225,6 +229,7 @@ public final class ReportMerger {
         putTraffic("peakStoreConnections", StoreTraffic::peakNodeConnections, 1);
         putNumber("collectedChunksPerSecond", cluster.garbage().collectedChunksPerSecond());
         fields.put("peakGarbageBytes", cluster.garbage().peakBytes());
+        fields.put("peakCompactionBacklogBytes", cluster.garbage().peakOverdueBytes());
         putNumber("maxGarbageAgeSeconds", cluster.garbage().maxAgeMillis() / 1000.0);
     }
 

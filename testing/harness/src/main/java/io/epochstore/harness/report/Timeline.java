@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import io.epochstore.harness.trace.Interval;
 import io.epochstore.harness.trace.RunClock;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.DoubleStream;
@@ -25,6 +26,9 @@ public final class Timeline {
 
     private static final int MAX_BUCKET_COUNT = 600;
 
+    /** The longest period of checkpoints, whose work is not spread evenly over a shorter one. */
+    private static final int RATE_PERIOD_SECONDS = 15;
+
     private final Interval window;
     private final int bucketSeconds;
     private final long[] acknowledgedBytes;
@@ -41,13 +45,39 @@ public final class Timeline {
 
     /** Returns the lines of a CSV file with the merged timeline of {@code shards}, and the faults in each interval. */
     public static List<String> formatCsv(ClusterResult cluster, List<ShardResult> shards) {
-        Timeline timeline = new Timeline(cluster.window());
-        shards.forEach(shard -> timeline.addBuckets(shard.statistics().timeline()));
+        Timeline timeline = mergeShards(cluster, shards);
         List<String> lines = new ArrayList<>(List.of("seconds,ackedMBps,ackP50Ms,ackP99Ms,ackMaxMs,takeovers,faults"));
         for (int index = 0; index < timeline.latencies.size(); index++) {
             lines.add(timeline.formatRow(index, cluster));
         }
         return lines;
+    }
+
+    /** Summarizes the acknowledged MB/s of the consecutive periods in which the workload offers its highest rate. */
+    static DoubleSummaryStatistics summarizePeakLoadRates(ClusterResult cluster, List<ShardResult> shards) {
+        Timeline timeline = mergeShards(cluster, shards);
+        int periodBuckets = Math.ceilDiv(RATE_PERIOD_SECONDS, timeline.bucketSeconds);
+        double peakRate = cluster.workload().computePeakBytesPerSecond();
+        var rates = new DoubleSummaryStatistics();
+        int bucketCount = 0;
+        long periodBytes = 0;
+        for (int index = 0; index < timeline.acknowledgedBytes.length; index++) {
+            if (cluster.workload().computeBytesPerSecond((double) index * timeline.bucketSeconds) < peakRate) {
+                continue;
+            }
+            periodBytes += timeline.acknowledgedBytes[index];
+            if (++bucketCount % periodBuckets == 0) {
+                rates.accept(periodBytes / BYTES_PER_MB / periodBuckets / timeline.bucketSeconds);
+                periodBytes = 0;
+            }
+        }
+        return rates;
+    }
+
+    private static Timeline mergeShards(ClusterResult cluster, List<ShardResult> shards) {
+        Timeline timeline = new Timeline(cluster.window());
+        shards.forEach(shard -> timeline.addBuckets(shard.statistics().timeline()));
+        return timeline;
     }
 
     /** Adds an append that was not scheduled before the window. */

@@ -20,6 +20,7 @@ public record Workload(
         int segments,
         int writers,
         int clients,
+        int appendBufferMB,
         int nodeCores,
         double warmupSeconds,
         double durationSeconds,
@@ -80,6 +81,7 @@ public record Workload(
         checkRange("segments", segments, 1, MAX_HANDLES);
         checkRange("writers", writers, 1, MAX_HANDLES);
         checkRange("clients", clients, 0, 1024);
+        checkNonNegative("appendBufferMB", appendBufferMB);
         checkRange("nodeCores", nodeCores, 0, 1024);
         checkNonNegative("warmupSeconds", warmupSeconds);
         checkPositive("durationSeconds", durationSeconds);
@@ -143,6 +145,13 @@ public record Workload(
             }
         }
         return rate;
+    }
+
+    /** Returns the highest rate that the load offers. */
+    public double computePeakBytesPerSecond() {
+        return bursts.stream()
+                .mapToDouble(burst -> computeBytesPerSecond(burst.atSeconds()))
+                .reduce(rateMBps * BYTES_PER_MB, Math::max);
     }
 
     public double computeMeanAppendBytes() {

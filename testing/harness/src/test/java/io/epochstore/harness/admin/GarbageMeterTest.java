@@ -17,11 +17,12 @@ class GarbageMeterTest {
             ContainerReport report = ContainerReport.newBuilder()
                     .setGarbageChunkCount(garbageCounts[index])
                     .setGarbageBytes(garbageCounts[index] * 10)
+                    .setOverduePackBytes(garbageCounts[index] * 2)
                     .build();
             meter.addSample(toMicros(index + 1), List.of(report), deletedCounts[index]);
         }
 
-        assertThat(meter.toSummary()).isEqualTo(new GarbageSummary(750.0, 30_000, 0));
+        assertThat(meter.toSummary()).isEqualTo(new GarbageSummary(750.0, 30_000, 0, 6000));
     }
 
     @Test

@@ -46,7 +46,7 @@ class ReportMergerTest {
             faults,
             takeovers,
             List.of(2L, 2L),
-            new GarbageSummary(null, 0, 0),
+            new GarbageSummary(null, 0, 0, 0),
             null,
             new ClusterResult.Cost(2.0, null, null, null, null),
             new Violations().toSummary());
