@@ -22,6 +22,7 @@ import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -47,6 +48,8 @@ final class EpochTransition {
     private final Scheduler tasks;
     private final Takeover takeover;
     private boolean hasPrefetched;
+    private volatile Optional<StoreSample> sample = Optional.empty();
+    private volatile boolean isClaimSkipped;
     private CompletableFuture<?> latestStep = CompletableFuture.completedFuture(null);
 
     /**
@@ -110,6 +113,30 @@ final class EpochTransition {
 
     CompletableFuture<Claim> claimEpoch(TakeoverHint hint) {
         return forkClaim(() -> takeover.claim(nodeId, hint), /* grant= */ null);
+    }
+
+    /** Makes the claim fail at once with the failure of {@code blocked}, if a sample of the store confirms that. */
+    void recheckBeforeClaim(BlockedTakeover blocked) {
+        takeover.setPositionCheck(position -> {
+            sample = StoreSample.read(scope.getStore(), tasks, position, blocked.sampledKeys());
+            isClaimSkipped = blocked.isConfirmedBy(sample, environment.clock().nanoTime());
+            if (isClaimSkipped) {
+                throw blocked.failure();
+            }
+        });
+    }
+
+    boolean isClaimSkipped() {
+        return isClaimSkipped;
+    }
+
+    /** Returns the state after this transition's claim has failed with {@code failure}. */
+    BlockedTakeover recordFailure(@Nullable BlockedTakeover previous, CorruptObjectException failure) {
+        List<String> keys = takeover.listKeysToRecheck(failure.getKey());
+        long nowNanos = environment.clock().nanoTime();
+        return previous == null
+                ? BlockedTakeover.ofFirstFailure(failure, keys, nowNanos)
+                : previous.withFailure(failure, keys, sample, nowNanos);
     }
 
     CompletableFuture<Claim> acceptGrant(HandoffGrant grant) {

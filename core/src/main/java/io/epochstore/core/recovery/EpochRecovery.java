@@ -194,6 +194,11 @@ final class EpochRecovery {
                 && position.journalOffset() >= sealedVersion.offset();
     }
 
+    /** Returns the journal slot after the last record that has been read. */
+    JournalKey getNextJournalKey() {
+        return epochRecord.snapshot().getJournalKey(journal.getTailOffset());
+    }
+
     /** Returns the first slot of this epoch's log whose header has not been read. */
     long findFirstUnreadLogOffset() {
         return log.findFirstUnwritten();

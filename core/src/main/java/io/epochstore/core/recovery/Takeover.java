@@ -31,6 +31,7 @@ import io.epochstore.core.witness.Revocation;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -74,6 +75,8 @@ public final class Takeover {
     private Duration leaseDuration = Duration.ZERO;
     private volatile boolean waitsForWitness;
     private Consumer<JournalState> checkState = _ -> {};
+    private Consumer<TakeoverHint> checkPosition = _ -> {};
+    private volatile @Nullable EpochRecovery latestRecovery;
     private Optional<CommitReceipt> predecessorEnd = Optional.empty();
     private Duration sealDuration = Duration.ZERO;
     private Duration claimDuration = Duration.ZERO;
@@ -112,6 +115,35 @@ public final class Takeover {
     /** Makes {@link #claim} pass the last version of the sealed epoch to {@code check}, whose exception prevents the claim. */
     public void setStateCheck(Consumer<JournalState> check) {
         checkState = check;
+    }
+
+    /** Makes {@link #claim} pass its hint, merged with the witness's record, to {@code check} before any request to the store. */
+    public void setPositionCheck(Consumer<TakeoverHint> check) {
+        checkPosition = check;
+    }
+
+    /**
+     * Returns the keys of which one changes when the damage of {@code failedKey}, which has stopped {@link #claim}, ends: its
+     * copies, and the next journal slot and epoch, which can make it unneeded.
+     */
+    public List<String> listKeysToRecheck(String failedKey) {
+        ChunkKey key = ChunkKey.parse(failedKey).orElse(null);
+        EpochRecovery recovery = latestRecovery;
+        List<ChunkKey> keys = new ArrayList<>();
+        if (key != null) {
+            keys.addAll(store.listSuccessorProbes(key.epoch()));
+        }
+        if (recovery != null) {
+            JournalState firstVersion = recovery.getEpochRecord().snapshot();
+            keys.add(recovery.getNextJournalKey());
+            keys.addAll(store.listSuccessorProbes(recovery.getEpoch()));
+            if (key instanceof LogKey copy && firstVersion.isLiveLog(copy)) {
+                keys.addAll(firstVersion.listLogCopies(copy));
+            }
+        }
+        return Stream.concat(Stream.of(failedKey), keys.stream().map(ChunkKey::format))
+                .distinct()
+                .toList();
     }
 
     /** Returns an offer that states what {@link #prefetch} has read. Its attempt id replaces that of any earlier offer. */
@@ -160,6 +192,7 @@ public final class Takeover {
      */
     public RecoveredState claim(String ownerId, TakeoverHint hint) {
         TakeoverHint position = hint.merge(callWitness(() -> witness.readPosition(scheduler)));
+        checkPosition.accept(position);
         PreparedClaim claim = account.runAdmitted(scheduler, () -> prepareClaim(ownerId, position));
         // This holds no more memory than the new owner will, so the next takeover may start.
         createRecord(claim.epochRecord().withLeaseDuration(chooseLeaseDuration()));
@@ -496,6 +529,7 @@ public final class Takeover {
             EpochRecord first = buildFirstRecord(ownerId);
             return new PreparedClaim(first, new RecoveredState(first.snapshot(), List.of()));
         }
+        latestRecovery = latest.get();
         SealedEpoch previous = sealEpoch(latest.get(), hint);
         RecoveredState last = previous.state();
         EpochRecord successor = EpochRecord.buildSuccessor(
@@ -506,6 +540,8 @@ public final class Takeover {
                 previous.end(),
                 store.getTimeMillis(environment.clock()));
         recordPredecessorEnd(latest, successor);
+        // The takeover stays referenced for the whole epoch, and the recovery holds its headers.
+        latestRecovery = null;
         account.releaseHeadersExcept(successor.snapshot()::isLiveLog);
         return new PreparedClaim(successor, new RecoveredState(successor.snapshot(), last.liveLog(), last.logStart()));
     }

@@ -101,12 +101,7 @@ final class ContainerSimulation {
 
     /** Runs {@code seed}; {@code storeDecorator} wraps each node's store client, so that a test can break the store's contract. */
     static Result runSeed(long seed, FaultSchedule faults, UnaryOperator<ObjectStore> storeDecorator) {
-        return runSeed(seed, faults, storeDecorator, 5_000_000);
-    }
-
-    static Result runSeed(
-            long seed, FaultSchedule faults, UnaryOperator<ObjectStore> storeDecorator, int maxEventCount) {
-        var simulation = new Simulation(seed, maxEventCount);
+        var simulation = new Simulation(seed, 5_000_000);
         var history = new History();
         simulation.run(environment ->
                 new ContainerSimulation(simulation, environment, history, storeDecorator).runPhases(faults));

@@ -13,9 +13,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class InvariantSensitivityTest {
     private static final int MAX_SEED_COUNT = 20;
 
-    /** A defect can damage containers for good, and each then repeats its takeover until the run's liveness timeout. */
-    private static final int MAX_EVENT_COUNT = 20_000_000;
-
     static Stream<Arguments> listCases() {
         return Stream.of(
                 Arguments.of(Defect.LOSES_LOG_CHUNKS, new AcknowledgedAppendsAreDurable()),
@@ -34,10 +31,7 @@ class InvariantSensitivityTest {
     void invariantDetectsDefect(Defect defect, Invariant invariant) {
         assertThatThrownBy(() -> LongStream.rangeClosed(1, MAX_SEED_COUNT)
                         .mapToObj(seed -> ContainerSimulation.runSeed(
-                                seed,
-                                RandomFaults.SCHEDULE,
-                                store -> new DefectiveStore(store, defect),
-                                MAX_EVENT_COUNT))
+                                seed, RandomFaults.SCHEDULE, store -> new DefectiveStore(store, defect)))
                         .forEach(result -> invariant.checkHistory(result.history())))
                 .isInstanceOf(AssertionError.class)
                 .hasMessageStartingWith(invariant.getClass().getSimpleName());
