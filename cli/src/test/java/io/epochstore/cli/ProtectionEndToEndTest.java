@@ -18,12 +18,16 @@ import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentSelector;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.core.format.layout.KeyListing;
+import io.epochstore.emulator.control.EmulatorClient;
+import io.epochstore.emulator.control.FaultAction;
+import io.epochstore.emulator.control.FaultRule;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.localcluster.LocalNode;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
+import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ChangeRulesRequest;
 import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.RuleKey;
@@ -176,6 +180,30 @@ class ProtectionEndToEndTest {
                     .isEmpty();
             assertThat(runCommand(0, "segment", "erase", "acme/deleted", repository, server))
                     .contains("backups [1] hold the segments");
+        }
+    }
+
+    @Test
+    void gcStatusPrintsAllContainersWhileTheTablesOfOneAreUnreadable(@TempDir Path directory)
+            throws InterruptedException {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1);
+                var emulator = new EmulatorClient(
+                        cluster.processes().getEmulatorEndpoint().orElseThrow())) {
+            long segmentId = cluster.client().createSegment("trucks/1").join().segmentId();
+            int containerId = Routing.getContainerOfSegment(segmentId);
+            cluster.client().getAdmin().compactContainer(containerId).join();
+            cluster.processes().killNodes();
+            emulator.addFault(FaultRule.of(new FaultAction.Hold()).withKeyPattern("c" + containerId + "/E1/table/"));
+            cluster.processes().startNodes();
+            cluster.waitUntilHealthy();
+
+            String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
+            String output = runCommand(ExitCodes.UNAVAILABLE, "gc", "status", "--json", "--timeout=5s", server);
+
+            assertThat(output).contains("\"unmeasuredContainerIds\":[" + containerId + "]");
+            for (int id = 0; id < RunningCluster.CONTAINER_COUNT; id++) {
+                assertThat(output).contains("\"containerId\":" + id);
+            }
         }
     }
 

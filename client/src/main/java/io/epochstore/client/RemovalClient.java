@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
@@ -209,20 +210,34 @@ public final class RemovalClient {
         return List.copyOf(groups.values());
     }
 
-    /** Returns the bytes that each of {@code containerIds} stores although no segment retains them. */
-    public Map<Integer, MeasureRemovedBytesResponse> measureRemovedBytes(List<Integer> containerIds) {
+    /**
+     * Returns the bytes that each of {@code containerIds} stores although no segment retains them. A container whose request fails is
+     * passed to {@code onFailure}, and omitted.
+     */
+    public Map<Integer, MeasureRemovedBytesResponse> measureRemovedBytes(
+            List<Integer> containerIds, BiConsumer<Integer, EpochstoreException> onFailure) {
         Map<Integer, MeasureRemovedBytesResponse> results = new TreeMap<>();
         Iterator<Integer> answeredIds = containerIds.iterator();
         calls.runPipelined(
                 containerIds,
                 MAX_PENDING_CONTAINERS,
-                containerId -> calls.sendRequest(
-                        containerId,
-                        MEASURE_REMOVED,
-                        MeasureRemovedBytesRequest.newBuilder()
-                                .setContainerId(containerId)
-                                .build()),
-                response -> results.put(answeredIds.next(), response));
+                containerId -> {
+                    CompletableFuture<MeasureRemovedBytesResponse> response = calls.sendRequest(
+                            containerId,
+                            MEASURE_REMOVED,
+                            MeasureRemovedBytesRequest.newBuilder()
+                                    .setContainerId(containerId)
+                                    .build());
+                    return response.handle((unusedValue, unusedFailure) -> response);
+                },
+                response -> {
+                    int containerId = answeredIds.next();
+                    try {
+                        results.put(containerId, calls.awaitResult(response));
+                    } catch (EpochstoreException failure) {
+                        onFailure.accept(containerId, failure);
+                    }
+                });
         return results;
     }
 

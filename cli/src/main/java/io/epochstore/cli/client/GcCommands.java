@@ -6,6 +6,7 @@ import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.cli.output.TextTable;
 import io.epochstore.client.ClusterStatus;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.EpochstoreException;
 import io.epochstore.protocol.v1.ContainerReport;
 import io.epochstore.protocol.v1.MeasureRemovedBytesResponse;
 import io.epochstore.protocol.v1.NodeReport;
@@ -13,6 +14,8 @@ import io.epochstore.protocol.v1.Route;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -91,6 +94,7 @@ public final class GcCommands {
             long pinnedBytes,
             long removedBytes,
             int unavailableContainerCount,
+            List<Integer> unmeasuredContainerIds,
             List<Backlog> containers) {}
 
     @Command(
@@ -99,8 +103,18 @@ public final class GcCommands {
                     "Print the removed bytes that each container still stores. Exits with 5 if a container does not report.")
     void printStatus(@Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
         try (EpochstoreClient client = connection.connectClient()) {
-            Summary summary = summarizeBacklogs(client);
+            NavigableMap<Integer, EpochstoreException> failures = new TreeMap<>();
+            Summary summary = summarizeBacklogs(client, failures);
             printer.printResult(summary, formatSummary(summary));
+            if (!failures.isEmpty()) {
+                throw new CommandFailedException(
+                        ExitCodes.UNAVAILABLE,
+                        "the totals omit %s unavailable containers, and the recoverable, unmarked and pinned bytes of containers %s: %s"
+                                .formatted(
+                                        summary.unavailableContainerCount(),
+                                        failures.keySet(),
+                                        failures.firstEntry().getValue().getMessage()));
+            }
             if (summary.unavailableContainerCount() > 0) {
                 throw new CommandFailedException(
                         ExitCodes.UNAVAILABLE,
@@ -109,20 +123,23 @@ public final class GcCommands {
         }
     }
 
-    private static Summary summarizeBacklogs(EpochstoreClient client) {
+    /** Adds the containers whose measurement fails to {@code failures}. */
+    private static Summary summarizeBacklogs(EpochstoreClient client, Map<Integer, EpochstoreException> failures) {
         ClusterStatus status = client.getAdmin().getClusterStatus().join();
         List<Route> routes = status.topology().getRoutesList().stream()
                 .filter(route -> status.findContainerReport(route).isPresent())
                 .sorted(Comparator.comparingInt(Route::getContainerId))
                 .toList();
         Map<Integer, MeasureRemovedBytesResponse> measured = client.getRemovals()
-                .measureRemovedBytes(routes.stream()
-                        .filter(route -> status.nodeReports()
-                                        .getOrDefault(route.getNodeId(), NodeReport.getDefaultInstance())
-                                        .getFormatVersion()
-                                > 0)
-                        .map(Route::getContainerId)
-                        .toList());
+                .measureRemovedBytes(
+                        routes.stream()
+                                .filter(route -> status.nodeReports()
+                                                .getOrDefault(route.getNodeId(), NodeReport.getDefaultInstance())
+                                                .getFormatVersion()
+                                        > 0)
+                                .map(Route::getContainerId)
+                                .toList(),
+                        failures::put);
         List<Backlog> backlogs = routes.stream()
                 .map(route -> {
                     ContainerReport report = status.findContainerReport(route).orElseThrow();
@@ -139,10 +156,11 @@ public final class GcCommands {
                 backlogs.stream().mapToLong(Backlog::pinnedBytes).sum(),
                 backlogs.stream().mapToLong(Backlog::sumRemovedBytes).sum(),
                 status.topology().getContainerCount() - backlogs.size(),
+                List.copyOf(failures.keySet()),
                 backlogs);
     }
 
-    /** During an upgrade, a node of format 6 or earlier has only the figures of its report. */
+    /** A container whose measurement fails, or whose node has format 6 or earlier, has only the figures of its report. */
     private static MeasureRemovedBytesResponse toRemovedBytes(ContainerReport report) {
         return MeasureRemovedBytesResponse.newBuilder()
                 .setGarbageBytes(report.getGarbageBytes())
