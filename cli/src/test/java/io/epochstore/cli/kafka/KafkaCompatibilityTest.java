@@ -278,9 +278,9 @@ class KafkaCompatibilityTest {
             for (int index = 0; index < 10; index++) {
                 assertThat(connection.receiveProduceResult()).isEqualTo(Integer.toString(2 * (index % 5)));
             }
-            assertThat(connection.produceBatch(partition, createBatch(77, 0, 11, "c")))
+            assertThat(connection.produceBatchWithRetry(partition, createBatch(77, 0, 11, "c")))
                     .isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
-            assertThat(connection.produceBatch(partition, createBatch(77, 1, 10, "c")))
+            assertThat(connection.produceBatchWithRetry(partition, createBatch(77, 1, 10, "c")))
                     .isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
             assertThat(connection.produceBatch(partition, createBatch(77, 1, 0, "c")))
                     .isEqualTo("10");

@@ -166,7 +166,10 @@ class KafkaFailoverTest {
         assertThat(produceAtLeader(partition, createBatch(5, 0, 0, "a", "b"))).isEqualTo("0");
         assertThat(produceAtLeader(partition, createBatch(5, 0, 3, "d"))).isEqualTo("3");
         assertThat(produceAtLeader(partition, createBatch(6, 0, 1, "e"))).isEqualTo("NOT_ENOUGH_REPLICAS");
-        assertThat(produceAtLeader(partition, createBatch(5, 0, 5, "e"))).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        try (var connection = RawKafkaConnection.connectToLeader(clients, partition)) {
+            assertThat(connection.produceBatchWithRetry(partition, createBatch(5, 0, 5, "e")))
+                    .isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER");
+        }
         assertThat(clients.readCommittedOffsets("restart")).isEqualTo(Map.of(partition, 2L));
     }
 

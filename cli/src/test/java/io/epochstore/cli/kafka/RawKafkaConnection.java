@@ -80,6 +80,12 @@ final class RawKafkaConnection implements AutoCloseable {
         return receiveProduceResult();
     }
 
+    /** Like {@link #produceBatch}, but resends the batch once after {@code NOT_ENOUGH_REPLICAS}, as a client does. */
+    String produceBatchWithRetry(TopicPartition partition, MemoryRecords batch) throws IOException {
+        String result = produceBatch(partition, batch);
+        return result.equals(Errors.NOT_ENOUGH_REPLICAS.name()) ? produceBatch(partition, batch) : result;
+    }
+
     void sendProduce(TopicPartition partition, MemoryRecords batch) throws IOException {
         ProduceRequestData request =
                 new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);

@@ -12,6 +12,18 @@ import java.util.concurrent.CompletableFuture;
  * a delay, in {@link #getStatus()}, and as {@code NOT_OWNER} for reads and tails in progress.
  */
 public interface Container extends SegmentStore {
+    /**
+     * States that a client can send nothing more until the mutations submitted so far have committed. Their log chunk is then written
+     * before its tick, as far as the node's request budget allows. It changes no outcome.
+     */
+    void expediteCommit();
+
+    /**
+     * Like {@link #scanAttributes}, for the segment {@code name}, but does not wait to confirm ownership. The result is durable and includes all that
+     * this instance has acknowledged, but a fenced owner may report an outdated one.
+     */
+    CompletableFuture<AttributeScan> scanUnconfirmedAttributes(String name, AttributeRange range, int limit);
+
     /** Caches what {@link #open} will read, while the old owner still serves. Writes nothing; may be repeated. */
     CompletableFuture<Void> prefetch(TakeoverHint hint);
 

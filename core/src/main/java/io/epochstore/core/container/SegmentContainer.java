@@ -112,6 +112,11 @@ record SegmentContainer(ContainerLifecycle lifecycle, Duration gracePeriod, Name
     }
 
     @Override
+    public void expediteCommit() {
+        lifecycle.executeNow(owner -> owner.ifPresent(EpochOwner::expediteCommit));
+    }
+
+    @Override
     public CompletableFuture<SegmentInfo> updateAttributes(long segmentId, AttributeUpdate update) {
         return submitSegmentCommand(segmentId, new UpdateAttributesCommand(segmentId, update));
     }
@@ -121,6 +126,14 @@ record SegmentContainer(ContainerLifecycle lifecycle, Duration gracePeriod, Name
         return submitSegmentQuery(segmentId, (queries, storedId) -> {
             AttributeScan scan = queries.scanAttributes(storedId, range, limit, scope);
             return new AttributeScan(scan.segment().withSegmentId(segmentId), scan.attributes());
+        });
+    }
+
+    @Override
+    public CompletableFuture<AttributeScan> scanUnconfirmedAttributes(String name, AttributeRange range, int limit) {
+        return submitQuery(queries -> {
+            AttributeScan scan = queries.scanUnconfirmedAttributes(name, range, limit, scope);
+            return new AttributeScan(queries.toPublicInfo(scan.segment(), getLineage()), scan.attributes());
         });
     }
 

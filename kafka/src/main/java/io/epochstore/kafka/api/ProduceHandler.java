@@ -68,6 +68,7 @@ record ProduceHandler(BrokerContext context) {
             }
         }
         CompletableFuture<Void> completion = CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
+        request.getSession().produceWindow().addRequest(completion);
         failAfterTimeout(request, BrokerContext.clampTimeout(body.timeoutMs()), appends, completion);
         return completion.thenApply(_ -> {
             if (body.acks() != 0) {
@@ -95,16 +96,16 @@ record ProduceHandler(BrokerContext context) {
         ProducerRetries retries = request.getSession().producerRetries();
         var key = new ProducerRetries.Key(topicName, data.index(), header.getProducerId(), header.getProducerEpoch());
         int sequence = header.getBaseSequence();
-        CompletableFuture<AppendReceipt> result =
-                submitBatch(request, body, resolver, topicName, data, retries.recordArrival(key, sequence));
+        boolean isOldest = retries.recordArrival(key, sequence);
+        CompletableFuture<AppendReceipt> result = submitBatch(request, body, resolver, topicName, data, isOldest);
         var answer = new CompletableFuture<AppendReceipt>();
         Futures.addCallback(
                 result,
                 receipt -> {
-                    retries.recordSuccess(key);
+                    retries.recordSuccess(key, sequence);
                     answer.complete(receipt);
                 },
-                failure -> answer.completeExceptionally(retries.recordFailure(key, sequence, failure)));
+                failure -> answer.completeExceptionally(retries.recordFailure(key, sequence, isOldest, failure)));
         // A timeout drops the batch if it is still queued.
         Futures.addCallback(answer, _ -> {}, result::completeExceptionally);
         return answer;
@@ -135,6 +136,7 @@ record ProduceHandler(BrokerContext context) {
                     request.getSession().requests());
             context.environment().scheduler().yieldThread();
             request.retainFrame();
+            request.getSession().produceWindow().addBatch(partition);
             return partition.getWriter().appendBatch(batch, isOldest, request::releaseFrame);
         } catch (RuntimeException failure) {
             return CompletableFuture.failedFuture(failure);

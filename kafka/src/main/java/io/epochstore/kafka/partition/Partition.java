@@ -108,6 +108,13 @@ public final class Partition {
                 .whenComplete((result, _) -> installState(result));
     }
 
+    /** Reads a durable state that includes all commits of this instance of the container. */
+    CompletableFuture<State> readUnconfirmedState() {
+        return container
+                .scanUnconfirmedAttributes(segmentName, STATE_RANGE, STATE_ATTRIBUTE_COUNT)
+                .thenApply(State::decode);
+    }
+
     /** Throws unless an answer may state where the partition ends. A consumer that is told a wrong end resets its offset. */
     public void checkEndIsProved(State current) {
         if (!current.endProved()) {
@@ -177,7 +184,8 @@ public final class Partition {
                 return CompletableFuture.completedFuture(state.segmentId());
             }
         }
-        return container.getSegmentInfo(segmentName).thenApply(SegmentInfo::segmentId);
+        // Each use of the id is linearizable, and fails if it is outdated.
+        return readUnconfirmedState().thenApply(State::segmentId);
     }
 
     /** Advances the known state to {@code durable}. Null, after a failure, makes the next request read the state again. */

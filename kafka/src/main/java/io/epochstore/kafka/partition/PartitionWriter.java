@@ -1,5 +1,6 @@
 package io.epochstore.kafka.partition;
 
+import io.epochstore.core.api.AttributeScan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -59,6 +60,8 @@ public final class PartitionWriter {
 
         @Nullable
         ActiveProducer producer;
+
+        boolean expeditesCommit;
 
         PendingBatch(BatchView batch, boolean isOldest, Runnable releaseBatch) {
             this.batch = batch;
@@ -131,6 +134,17 @@ public final class PartitionWriter {
         return pending.result;
     }
 
+    /** Returns a future that completes when the earlier batches have reached the container. Those that wait for a load expedite their own commit. */
+    CompletableFuture<?> prepareExpeditedCommit() {
+        return CompletableFuture.runAsync(
+                () -> {
+                    if (!queue.isEmpty()) {
+                        queue.getLast().expeditesCommit = true;
+                    }
+                },
+                executor);
+    }
+
     private void dropBatch(PendingBatch pending) {
         if (queue.remove(pending)) {
             pending.releaseBatch.run();
@@ -148,11 +162,7 @@ public final class PartitionWriter {
         opening = true;
         CompletableFuture<Generation> opened = partition
                 .resolveSegmentId()
-                .thenCompose(segmentId -> SegmentAppender.open(partition.getContainer(), segmentId, executor))
-                .thenCompose(appender -> partition.readState().thenApply(state -> {
-                    partition.checkEndIsProved(state);
-                    return new Generation(appender, state);
-                }));
+                .thenCompose(this::startGeneration);
         executeAfter(
                 opened,
                 result -> {
@@ -165,6 +175,25 @@ public final class PartitionWriter {
                     opening = false;
                     failQueuedBatches(failure);
                 });
+    }
+
+    /** The commit of the new generation proves ownership, so the state after it needs no other proof. */
+    private CompletableFuture<Generation> startGeneration(long segmentId) {
+        CompletableFuture<SegmentAppender> opened = SegmentAppender.open(partition.getContainer(), segmentId, executor);
+        partition.getContainer().expediteCommit();
+        return opened.thenCompose(appender -> partition.readUnconfirmedState().thenApply(state -> {
+            checkSameSegment(segmentId, state.segmentId());
+            partition.installState(state);
+            partition.checkEndIsProved(state);
+            return new Generation(appender, state);
+        }));
+    }
+
+    private static void checkSameSegment(long expectedId, long actualId) {
+        if (actualId != expectedId) {
+            throw new ContainerException(
+                    ErrorCode.WRITER_FENCED, "segment %d has replaced segment %d".formatted(actualId, expectedId));
+        }
     }
 
     /** Starts to load the state of an unknown producer, so that the loads of queued batches overlap. */
@@ -184,9 +213,17 @@ public final class PartitionWriter {
         pending.producer.batchCount++;
     }
 
+    /** The state is outdated only if the generation is fenced. Its appends then fail, and its refusals are not confirmed. */
     private void loadProducer(Generation current, ActiveProducer producer) {
+        long segmentId = current.state.segmentId();
         executeAfter(
-                readProducer(current.state.segmentId(), producer.key.producerId()),
+                partition
+                        .getContainer()
+                        .scanUnconfirmedAttributes(partition.getSegmentName(), getProducerRange(producer.key.producerId()), 1)
+                        .thenApply(scan -> {
+                            checkSameSegment(segmentId, scan.segment().segmentId());
+                            return decodeProducer(scan);
+                        }),
                 state -> {
                     producer.state = state;
                     applyQueuedBatches();
@@ -194,14 +231,12 @@ public final class PartitionWriter {
                 failure -> endGeneration(current, failure));
     }
 
-    /** Reads the durable state linearizably. */
-    private CompletableFuture<ProducerState> readProducer(long segmentId, long producerId) {
-        AttributeRange range = new AttributeKey(PartitionTail.PRODUCER_NAMESPACE, producerId).toRange();
-        return partition
-                .getContainer()
-                .scanAttributes(segmentId, range, 1)
-                .thenApply(
-                        scan -> scan.findFirstValue().map(ProducerState::decode).orElse(ProducerState.UNKNOWN));
+    private static AttributeRange getProducerRange(long producerId) {
+        return new AttributeKey(PartitionTail.PRODUCER_NAMESPACE, producerId).toRange();
+    }
+
+    private static ProducerState decodeProducer(AttributeScan scan) {
+        return scan.findFirstValue().map(ProducerState::decode).orElse(ProducerState.UNKNOWN);
     }
 
     /** A state leaves its generation only when it is durable, so that a load after its eviction restores it. */
@@ -236,6 +271,9 @@ public final class PartitionWriter {
                         pending.result.completeExceptionally(failure);
                     });
             pending.releaseBatch.run();
+            if (pending.expeditesCommit) {
+                partition.getContainer().expediteCommit();
+            }
         }
     }
 
@@ -276,7 +314,8 @@ public final class PartitionWriter {
             Generation current, long producerId, ProducerState decidingState, ApiException refusal) {
         long segmentId = current.state.segmentId();
         return current.lastAppend
-                .thenCompose(_ -> readProducer(segmentId, producerId))
+                .thenCompose(_ -> partition.getContainer().scanAttributes(segmentId, getProducerRange(producerId), 1))
+                .thenApply(PartitionWriter::decodeProducer)
                 .thenCompose(durableState -> CompletableFuture.failedFuture(
                         durableState.equals(decidingState)
                                 ? refusal

@@ -2,7 +2,6 @@ package io.epochstore.kafka.partition;
 
 import io.epochstore.server.memory.EvictingBudget;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
@@ -15,8 +14,8 @@ import org.apache.kafka.common.errors.RetriableException;
  * as a batch that has overtaken an earlier one, so it is first refused with a retriable error. Clients resend in order, so if it comes again
  * on the same connection, and no lower sequence has, there is no earlier one.
  *
- * <p>librdkafka counts a batch that has timed out as stored, and stops for good if the next one is out of order. A gap behind a batch
- * that the producer will resend therefore gets the retriable error too.
+ * <p>librdkafka counts a batch that has timed out as stored, and stops for good if the next one is out of order. That error is therefore
+ * reported only for an oldest batch. A connection that has no memory for an entry thus delays an answer, but never ends a producer.
  */
 public final class ProducerRetries {
     private static final int ENTRY_BYTES = 512;
@@ -25,10 +24,9 @@ public final class ProducerRetries {
     public record Key(String topicName, int partitionIndex, long producerId, short producerEpoch) {}
 
     private final EvictingBudget.Account heap;
-    private final Map<Key, Integer> lowestSequences = new HashMap<>();
 
-    /** The first batch since the last success that has failed, and that its producer will resend. */
-    private final Map<Key, Integer> failedSequences = new HashMap<>();
+    /** The lowest sequence that has arrived since a batch failed which its producer will resend. */
+    private final Map<Key, Integer> lowestSequences = new HashMap<>();
 
     /** Its entries are charged to {@code heap}, and end with that account. */
     public ProducerRetries(EvictingBudget.Account heap) {
@@ -38,36 +36,39 @@ public final class ProducerRetries {
     /** Call it for every batch in the order of arrival, also for one that fails. Returns whether it is the oldest. */
     public synchronized boolean recordArrival(Key key, int sequence) {
         Integer lowestSequence = lowestSequences.get(key);
-        lowestSequences.computeIfPresent(key, (_, lowest) -> Math.min(lowest, sequence));
+        lowestSequences.computeIfPresent(key, (_, lowest) -> selectEarlier(lowest, sequence));
         return lowestSequence != null && lowestSequence == sequence;
     }
 
-    /** Returns the failure to report. Without spare memory it records nothing, and waits for a later failure. */
-    public synchronized Throwable recordFailure(Key key, int sequence, Throwable failure) {
-        if (failure instanceof OutOfOrderSequenceException) {
-            return failedSequences.getOrDefault(key, sequence) < sequence
-                    ? new UnprovedSequenceException("an earlier batch of the producer has failed")
-                    : failure;
+    /** Returns the failure to report. {@code isOldest} is the result of {@link #recordArrival} for this batch. */
+    public synchronized Throwable recordFailure(Key key, int sequence, boolean isOldest, Throwable failure) {
+        Throwable reported = failure instanceof OutOfOrderSequenceException && !isOldest
+                ? new UnprovedSequenceException(failure.getMessage() + ", and may resend an earlier batch")
+                : failure;
+        boolean isRetriable = reported instanceof RetriableException || !(reported instanceof ApiException);
+        if (reported instanceof OutOfOrderSequenceException) {
+            removeEntry(key, sequence);
+        } else if (isRetriable && (lowestSequences.containsKey(key) || heap.tryChargeSpare(ENTRY_BYTES))) {
+            lowestSequences.merge(key, sequence, ProducerRetries::selectEarlier);
         }
-        if (failure instanceof UnprovedSequenceException) {
-            recordLowest(lowestSequences, key, sequence);
-        } else if (failure instanceof RetriableException || !(failure instanceof ApiException)) {
-            recordLowest(failedSequences, key, sequence);
-        }
-        return failure;
+        return reported;
     }
 
-    public synchronized void recordSuccess(Key key) {
-        for (Map<Key, Integer> sequences : List.of(lowestSequences, failedSequences)) {
-            if (sequences.remove(key) != null) {
-                heap.release(ENTRY_BYTES);
-            }
+    public synchronized void recordSuccess(Key key, int sequence) {
+        removeEntry(key, sequence);
+    }
+
+    /** The batch {@code finalSequence} will not be resent. The entry of a later batch stays. */
+    private void removeEntry(Key key, int finalSequence) {
+        Integer lowestSequence = lowestSequences.get(key);
+        if (lowestSequence != null && selectEarlier(lowestSequence, finalSequence) == lowestSequence) {
+            lowestSequences.remove(key);
+            heap.release(ENTRY_BYTES);
         }
     }
 
-    private void recordLowest(Map<Key, Integer> sequences, Key key, int sequence) {
-        if (sequences.containsKey(key) || heap.tryChargeSpare(ENTRY_BYTES)) {
-            sequences.merge(key, sequence, Math::min);
-        }
+    /** Sequences have 31 bits, and wrap. */
+    private static int selectEarlier(int first, int second) {
+        return (first - second) << 1 <= 0 ? first : second;
     }
 }

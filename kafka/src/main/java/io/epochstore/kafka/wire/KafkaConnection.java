@@ -1,5 +1,6 @@
 package io.epochstore.kafka.wire;
 
+import io.epochstore.kafka.partition.ProduceWindow;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -264,6 +265,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 waitingHeap,
                 new ReadAhead(deliveries, memory.getTenant(), services.environment()),
                 new ProducerRetries(waitingHeap),
+                new ProduceWindow(),
                 services.appends().window().createSampler(memory.getTenant()),
                 connection.openAuditLog(caller),
                 methodName -> connection.recordDenial(caller, methodName));

@@ -1,5 +1,6 @@
 package io.epochstore.kafka.wire;
 
+import io.epochstore.kafka.partition.ProduceWindow;
 import io.epochstore.kafka.batch.ChargedMemory;
 import io.epochstore.kafka.partition.ProducerRetries;
 import io.epochstore.kafka.partition.ReadAhead;
@@ -31,6 +32,7 @@ public record Session(
         EvictingBudget.Account waitingHeap,
         ReadAhead readAhead,
         ProducerRetries producerRetries,
+        ProduceWindow produceWindow,
         AppendWindow.Sampler appendSampler,
         AuditLog auditLog,
         Consumer<String> denialRecorder) {

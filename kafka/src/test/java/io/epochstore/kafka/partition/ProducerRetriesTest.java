@@ -1,5 +1,8 @@
 package io.epochstore.kafka.partition;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.MemoryBudget;
@@ -12,21 +15,54 @@ import org.junit.jupiter.api.Test;
 class ProducerRetriesTest {
     private static final ProducerRetries.Key KEY = new ProducerRetries.Key("trucks", 0, 1, (short) 0);
 
+    private static final OutOfOrderSequenceException GAP = new OutOfOrderSequenceException("gap");
+    private static final TimeoutException TIMEOUT = new TimeoutException("timeout");
+
+    private final EvictingBudget.Account heap = new EvictingBudget(
+                    "calls", MemoryBudget.createStandalone(1 << 30), Duration.ZERO, () -> 0)
+            .openAccount("tenant", MemoryBudget.Urgency.CONTROL, () -> {});
+    private final ProducerRetries retries = new ProducerRetries(heap);
+
     @Test
-    void gapIsRetriableOnlyBehindAFailedBatch() {
-        EvictingBudget.Account heap = new EvictingBudget(
-                        "calls", MemoryBudget.createStandalone(1 << 30), Duration.ZERO, () -> 0)
-                .openAccount("tenant", MemoryBudget.Urgency.CONTROL, () -> {});
-        var retries = new ProducerRetries(heap);
-        var gap = new OutOfOrderSequenceException("gap");
-        assertThat(retries.recordFailure(KEY, 9, gap)).isSameAs(gap);
-
-        retries.recordFailure(KEY, 5, new TimeoutException("timeout"));
-
-        assertThat(retries.recordFailure(KEY, 9, gap)).isInstanceOf(UnprovedSequenceException.class);
-        assertThat(retries.recordFailure(KEY, 5, gap)).isSameAs(gap);
-        retries.recordSuccess(KEY);
-        assertThat(retries.recordFailure(KEY, 9, gap)).isSameAs(gap);
+    void gapIsFatalOnlyForAResentOldestBatch() {
+        assertThat(failBatch(9, GAP)).isInstanceOf(UnprovedSequenceException.class);
+        assertThat(failBatch(9, GAP)).isSameAs(GAP);
         assertThat(heap.getChargedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 9", "2147483645, 1"})
+    void gapBehindAFailedBatchStaysRetriable(int failedSequence, int nextSequence) {
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThat(failBatch(failedSequence, TIMEOUT)).isSameAs(TIMEOUT);
+            assertThat(failBatch(nextSequence, GAP)).isInstanceOf(UnprovedSequenceException.class);
+        }
+        retries.recordSuccess(KEY, failedSequence);
+        assertThat(heap.getChargedBytes()).isZero();
+    }
+
+    @Test
+    void gapIsRetriableWithoutMemoryForAnEntry() {
+        assertThat(heap.tryCharge(800 << 20)).isTrue();
+        assertThat(heap.tryChargeSpare(1)).isFalse();
+
+        failBatch(5, TIMEOUT);
+
+        assertThat(failBatch(9, GAP)).isInstanceOf(UnprovedSequenceException.class);
+    }
+
+    /** A refusal by the append budget is immediate, so it precedes the commit of the previous batch. */
+    @Test
+    void lateSuccessOfAnEarlierBatchKeepsTheGapRetriable() {
+        failBatch(5, TIMEOUT);
+        retries.recordSuccess(KEY, 0);
+
+        assertThat(failBatch(9, GAP)).isInstanceOf(UnprovedSequenceException.class);
+        assertThat(retries.recordArrival(KEY, 5)).isTrue();
+    }
+
+    @CanIgnoreReturnValue
+    private Throwable failBatch(int sequence, Throwable failure) {
+        return retries.recordFailure(KEY, sequence, retries.recordArrival(KEY, sequence), failure);
     }
 }

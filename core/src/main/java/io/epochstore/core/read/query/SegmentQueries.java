@@ -77,13 +77,15 @@ public final class SegmentQueries {
     public SegmentInfo getSegmentInfo(String name, NameScope scope) {
         Rejections.checkName(name);
         Rejections.checkAccess(name, scope);
-        return readLinearizably(snapshot -> {
-            SegmentState segment = snapshot.loadSegmentsByName(List.of(name)).get(name);
-            if (segment == null) {
-                throw new ContainerException(ErrorCode.SEGMENT_NOT_FOUND, "segment '" + name + "' does not exist");
-            }
-            return segment.toInfo();
-        });
+        return readLinearizably(snapshot -> requireSegment(snapshot, name).toInfo());
+    }
+
+    private static SegmentState requireSegment(Snapshot snapshot, String name) {
+        SegmentState segment = snapshot.loadSegmentsByName(List.of(name)).get(name);
+        if (segment == null) {
+            throw new ContainerException(ErrorCode.SEGMENT_NOT_FOUND, "segment '" + name + "' does not exist");
+        }
+        return segment;
     }
 
     public List<SegmentInfo> listSegments(String prefix, String afterName, int limit, NameScope scope) {
@@ -159,13 +161,30 @@ public final class SegmentQueries {
     }
 
     public AttributeScan scanAttributes(long segmentId, AttributeRange range, int limit, NameScope scope) {
+        return readLinearizably(planScan(snapshot -> snapshot.requireSegment(segmentId, scope), range, limit));
+    }
+
+    /** Only a rejection waits for a confirmation. */
+    public AttributeScan scanUnconfirmedAttributes(String name, AttributeRange range, int limit, NameScope scope) {
+        Rejections.checkName(name);
+        Rejections.checkAccess(name, scope);
+        Function<Snapshot, AttributeScan> scan = planScan(snapshot -> requireSegment(snapshot, name), range, limit);
+        try {
+            return state.read(scan);
+        } catch (ContainerException _) {
+            return readLinearizably(scan);
+        }
+    }
+
+    private static Function<Snapshot, AttributeScan> planScan(
+            Function<Snapshot, SegmentState> findSegment, AttributeRange range, int limit) {
         Rejections.checkAttributeRange(range);
         Rejections.checkAtLeast("limit", limit, 1);
         Rejections.checkAtMost("limit", limit, Limits.MAX_ATTRIBUTE_PAGE_SIZE);
-        return readLinearizably(snapshot -> {
-            SegmentState segment = snapshot.requireSegment(segmentId, scope);
+        return snapshot -> {
+            SegmentState segment = findSegment.apply(snapshot);
             return new AttributeScan(segment.toInfo(), AttributeRows.scanDescending(snapshot, segment, range, limit));
-        });
+        };
     }
 
     public OffsetRange findEventTimeRange(long segmentId, long sinceMillis, long untilMillis, NameScope scope) {

@@ -11,7 +11,8 @@ import java.time.Duration;
  * @param baseInterval the node's cycle, unless it has many active containers
  * @param maxInterval the longest cycle, which takes precedence over {@code nodeCommitsPerSecond}
  * @param bytesPerCommit the payload size of a log chunk above which its container writes twice as often
- * @param nodeCommitsPerSecond the limit on a node's log chunks to a slow log, besides those of {@code bytesPerCommit}
+ * @param nodeCommitsPerSecond the limit on a node's log chunks to a slow log, besides those of {@code bytesPerCommit},
+ *     and separately on those that it writes early for blocked clients
  */
 public record CommitPolicy(
         Duration minInterval,
@@ -47,10 +48,12 @@ public record CommitPolicy(
 
     /** Returns the period in which a node writes one log chunk for each of its active containers. */
     long computeCycleNanos(int activeContainerCount) {
-        return Math.clamp(
-                Duration.ofSeconds(activeContainerCount).toNanos() / nodeCommitsPerSecond,
-                baseInterval.toNanos(),
-                maxInterval.toNanos());
+        return Math.clamp(computeMinCycleNanos(activeContainerCount), baseInterval.toNanos(), maxInterval.toNanos());
+    }
+
+    /** Returns the period at which the active containers together write {@code nodeCommitsPerSecond} log chunks. */
+    long computeMinCycleNanos(int activeContainerCount) {
+        return Duration.ofSeconds(activeContainerCount).toNanos() / nodeCommitsPerSecond;
     }
 
     /**

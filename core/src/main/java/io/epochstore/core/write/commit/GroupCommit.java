@@ -226,6 +226,13 @@ public final class GroupCommit implements EpochLog.Source {
         }
     }
 
+    /** Advances the due time of the requests that are not yet written, if there are any. */
+    public void expediteOpenChunk() {
+        if (hasOpenChunk() || appliedSerial < queuedSerial) {
+            schedule.expediteWrite();
+        }
+    }
+
     /** A tick both reads requests and makes the chunk due, so those whose rows must be loaded would always miss it and wait a whole period. */
     private boolean holdForQueuedRequests() {
         if (openBatch.isEmpty()) {

@@ -94,6 +94,36 @@ class CommitScheduleTest {
         });
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "minimum interval,     1,   0, 50,  57",
+        "node's commit rate,   8,   0, 200, 250",
+        "many containers,    100,   0, 200, 400",
+        "fixed interval,       8, 100,  79,  81"
+    })
+    void expeditedWritesStayWithinThePolicy(
+            String name, int containerCount, int fixedIntervalMillis, double minRate, double maxRate) {
+        CommitPolicy policy = fixedIntervalMillis == 0
+                ? CommitPolicy.ADAPTIVE
+                : CommitPolicy.ofFixedInterval(Duration.ofMillis(fixedIntervalMillis));
+        runNode(policy, node -> {
+            List<TestContainer> containers = IntStream.range(0, containerCount)
+                    .mapToObj(_ -> new TestContainer(node, 1, 70))
+                    .toList();
+            containers.forEach(TestContainer::submitRequest);
+            node.sleep(Duration.ofSeconds(5));
+            containers.forEach(container -> container.writeCount = 0);
+            for (int millis = 0; millis < 10_000; millis += 5) {
+                containers.forEach(container -> container.executor.execute(container.entry::expediteWrite));
+                node.sleep(Duration.ofMillis(5));
+            }
+
+            assertThat(containers.stream().mapToInt(container -> container.writeCount).sum() / 10.0)
+                    .as(name)
+                    .isBetween(0.97 * minRate, 1.03 * maxRate);
+        });
+    }
+
     @Test
     void briefOutageKeepsAFastLogFast() {
         runNode(CommitPolicy.ADAPTIVE, node -> {
