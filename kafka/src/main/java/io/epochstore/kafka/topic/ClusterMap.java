@@ -30,10 +30,14 @@ public record ClusterMap(HostContext context) {
 
     /** Returns the live nodes by their names, or this node until it knows any: librdkafka does not ask again after an empty list. */
     public Map<String, Broker> listBrokers() {
+        return assignBrokerIds(listLiveMembers(), context.self());
+    }
+
+    static Map<String, Broker> assignBrokerIds(List<Member> liveMembers, Member self) {
         SortedMap<String, Member> members = new TreeMap<>();
-        listLiveMembers().forEach(member -> members.put(member.getNodeId(), member));
+        liveMembers.forEach(member -> members.put(member.getNodeId(), member));
         if (members.isEmpty()) {
-            members.put(context.self().getNodeId(), context.self());
+            members.put(self.getNodeId(), self);
         }
         Map<String, Broker> brokers = new LinkedHashMap<>();
         Set<Integer> usedIds = new HashSet<>();

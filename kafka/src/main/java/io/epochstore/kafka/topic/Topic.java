@@ -13,7 +13,8 @@ import org.apache.kafka.common.Uuid;
  * An entry of the catalog.
  *
  * @param serial a random number that is part of the segments' names, so that no request for a deleted topic reaches its successor
- * @param configVersion increases with each change of {@code config}, so that a delayed compare-and-set cannot undo a later one
+ * @param configVersion increases with each change of {@code config}, so that a delayed compare-and-set cannot undo a later one.
+ *     Its upper 32 bits count the topic's returns from deletion, each of which changes its id
  * @param catalogSegmentId not stored. It changes with a restore, and with it the topic's id
  */
 public record Topic(
@@ -30,6 +31,9 @@ public record Topic(
 
     /** Leaves room in a segment's name for the prefix, the serial and the partition. */
     private static final int MAX_NAME_LENGTH_IN_SEGMENT = 220;
+
+    /** Odd and large, so that the ids of a returned topic differ from those under other catalogs. */
+    private static final long RETURN_ID_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     private static final int ENCODING_VERSION = 1;
 
@@ -57,7 +61,7 @@ public record Topic(
     }
 
     public Uuid getId() {
-        return new Uuid(serial, catalogSegmentId);
+        return new Uuid(serial, catalogSegmentId + (configVersion >>> Integer.SIZE) * RETURN_ID_MULTIPLIER);
     }
 
     public String getSegmentName(int partitionIndex) {
@@ -65,9 +69,10 @@ public record Topic(
                 + HexFormat.of().toHexDigits(serial) + "/" + partitionIndex;
     }
 
-    /** Returns this deleted topic as an active one. Its encoding differs from every earlier one, so a delayed deletion has no effect. */
+    /** Returns this deleted topic as an active one. Its encoding differs from every earlier one, so a delayed deletion has no effect. Its id
+     * differs too, since its partitions may end before the offsets that groups have committed. */
     public Topic reactivate(int count) {
-        return withState(State.ACTIVE).withPartitionCount(count).withConfig(config);
+        return new Topic(name, serial, State.ACTIVE, count, config, configVersion + (1L << Integer.SIZE), catalogSegmentId);
     }
 
     Topic withState(State newState) {
