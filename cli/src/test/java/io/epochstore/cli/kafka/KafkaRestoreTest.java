@@ -56,7 +56,8 @@ class KafkaRestoreTest {
             processes.startNodes();
 
             assertThat(produceBatches(clients, idempotent, 5, 5)).containsExactly("NOT_ENOUGH_REPLICAS", "1");
-            assertThat(produceBatches(clients, idempotent, 9, 9)).containsExactly("NOT_ENOUGH_REPLICAS", "OUT_OF_ORDER_SEQUENCE_NUMBER");
+            assertThat(produceBatches(clients, idempotent, 9, 9))
+                    .containsExactly("NOT_ENOUGH_REPLICAS", "OUT_OF_ORDER_SEQUENCE_NUMBER");
             Map<TopicPartition, Long> expected = Map.of(partitions.get(0), 4L, partitions.get(1), 10L);
             assertThat(clients.readCommittedOffsets("group")).isEqualTo(expected);
             clients.produceRecords(partitions, 10);

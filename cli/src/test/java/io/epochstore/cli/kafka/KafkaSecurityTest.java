@@ -203,6 +203,11 @@ class KafkaSecurityTest {
             client.getRules().releaseHold("case", selectors).join();
 
             operator.commitOffset("audited", partitions.getFirst(), 1);
+            try (var consumer = operator.createMember("manual", "classic", Map.of())) {
+                for (long offset : List.of(3, 5, 5, 4)) {
+                    consumer.commitSync(Map.of(partitions.getFirst(), new OffsetAndMetadata(offset)));
+                }
+            }
             admin.deleteConsumerGroupOffsets("audited", Set.of(partitions.getFirst()))
                     .all()
                     .get();
@@ -232,10 +237,15 @@ class KafkaSecurityTest {
                 "DeleteTopics request=.*" + topic,
                 "DeleteTopics result=FAILED .*legal hold",
                 "DeleteTopics result=OK",
+                "OffsetCommit request=.*audited " + topic + ":0=1",
+                "OffsetCommit request=.*manual " + topic + ":0=3",
+                "OffsetCommit request=.*manual " + topic + ":0=4",
+                "OffsetCommit result=OK",
                 "OffsetDelete request=.*audited",
                 "DeleteGroups request=.*audited")) {
             assertThat(log).containsPattern("AuditLog .*principal=\"operator\" .*method=Kafka/" + line);
         }
+        assertThat(log).doesNotContain("manual " + topic + ":0=5");
     }
 
     /** A node would act on a changed entry with its own rights, for example by deleting the topic. */

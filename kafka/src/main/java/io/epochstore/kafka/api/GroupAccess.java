@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.kafka.group.Group;
 import io.epochstore.kafka.group.GroupNames;
+import io.epochstore.kafka.group.GroupRegistry;
 import io.epochstore.kafka.group.MemberContext;
 import io.epochstore.kafka.group.TopicImage;
 import io.epochstore.kafka.topic.Topic;
@@ -42,6 +43,29 @@ record GroupAccess(BrokerContext context, Request request) {
         return request.hasPermission(Permission.DESCRIBE, Topic.getGrantPrefix(name));
     }
 
+    /** See {@link GroupRegistry#submitAction}. */
+    <T> CompletableFuture<T> submitAction(String groupId, Function<Group, T> action) {
+        return context.groups().submitAction(groupId, getPrincipal(), action);
+    }
+
+    /** See {@link GroupRegistry#submitOperation}. */
+    <T> CompletableFuture<T> submitOperation(String groupId, Function<Group, CompletableFuture<T>> operation) {
+        return context.groups().submitOperation(groupId, getPrincipal(), operation);
+    }
+
+    /** Returns {@code change} as a function that first charges the group to the caller. A query leaves it with its users. */
+    <T> Function<Group, T> chargeToCaller(Function<Group, T> change) {
+        String principal = getPrincipal();
+        return group -> {
+            group.assignPrincipal(principal);
+            return change.apply(group);
+        };
+    }
+
+    private String getPrincipal() {
+        return request.getSession().caller().getPrincipal();
+    }
+
     /** The result can outlive the request. */
     MemberContext createMemberContext() {
         NameScope scope = request.getSession().caller().getScope(Permission.DESCRIBE);
@@ -55,9 +79,9 @@ record GroupAccess(BrokerContext context, Request request) {
 
     /** Lets a group whose coordinator assigns the partitions see the current topics. Blocks. */
     void updateTopics(String groupId) {
-        if (await(context.groups().submitAction(groupId, Group::assignsPartitions))) {
+        if (await(submitAction(groupId, Group::assignsPartitions))) {
             TopicImage image = context.topicImages().getImage(List.of());
-            await(context.groups().submitAction(groupId, group -> {
+            await(submitAction(groupId, group -> {
                 group.updateTopics(image);
                 return image;
             }));

@@ -128,8 +128,7 @@ record GroupAdminHandler(BrokerContext context, Request request, GroupAccess acc
                         Permission.ADMINISTER,
                         groupId -> {
                             request.runAudited(
-                                    groupId,
-                                    () -> access.await(context.groups().submitOperation(groupId, Group::delete)));
+                                    groupId, () -> access.await(access.submitOperation(groupId, Group::delete)));
                             return new DeletableGroupResult().setGroupId(groupId);
                         },
                         (groupId, error) -> new DeletableGroupResult()
@@ -173,18 +172,17 @@ record GroupAdminHandler(BrokerContext context, Request request, GroupAccess acc
                 }
             });
         }
-        return response.merge(access.await(context.groups()
-                        .submitOperation(
-                                body.groupId(),
-                                group -> group.execute(
-                                        Group.Consistency.LINEARIZABLE,
-                                        shard -> shard.deleteOffsets(access.createMemberContext(), body)))))
+        return response.merge(access.await(access.submitOperation(
+                        body.groupId(),
+                        group -> group.execute(
+                                Group.Consistency.LINEARIZABLE,
+                                shard -> shard.deleteOffsets(access.createMemberContext(), body)))))
                 .build()
                 .data();
     }
 
     private <T> T queryGroup(String groupId, Function<GroupCoordinatorShard, T> query) {
-        return access.await(context.groups().submitOperation(groupId, group -> group.executeQuery(query)));
+        return access.await(access.submitOperation(groupId, group -> group.executeQuery(query)));
     }
 
     private <T> List<T> mapGroups(

@@ -134,13 +134,14 @@ record MembershipHandler(BrokerContext context, Request request, GroupAccess acc
                     List<String> topicNames = requireNonNullElse(body.subscribedTopicNames(), List.of());
                     topicNames.forEach(name -> context.checkAccess(request, Permission.DESCRIBE, name));
                     // A node that is not the coordinator needs no image.
-                    access.await(context.groups().submitAction(body.groupId(), _ -> true));
+                    access.await(access.submitAction(body.groupId(), _ -> true));
                     TopicImage image = context.topicImages().getImage(topicNames);
-                    return GroupAccess.withTimeout(context.groups().submitOperation(body.groupId(), group -> {
-                        group.updateTopics(image);
-                        return group.execute(
-                                Group.Consistency.DURABLE, shard -> shard.consumerGroupHeartbeat(member, body));
-                    }));
+                    return GroupAccess.withTimeout(access.submitOperation(
+                            body.groupId(), access.chargeToCaller(group -> {
+                                group.updateTopics(image);
+                                return group.execute(
+                                        Group.Consistency.DURABLE, shard -> shard.consumerGroupHeartbeat(member, body));
+                            })));
                 },
                 error -> new ConsumerGroupHeartbeatResponseData()
                         .setErrorCode(error.error().code())
@@ -151,13 +152,13 @@ record MembershipHandler(BrokerContext context, Request request, GroupAccess acc
             String groupId, Group.Consistency consistency, Group.Operation<T> operation) {
         access.checkAccess(Permission.READ, groupId);
         return GroupAccess.withTimeout(
-                context.groups().submitOperation(groupId, group -> group.execute(consistency, operation)));
+                access.submitOperation(groupId, access.chargeToCaller(group -> group.execute(consistency, operation))));
     }
 
     /** Other members decide how long the step waits, so its heap moves from the budget for calls to that of the groups. */
     @SuppressWarnings("FutureReturnValueIgnored") // The inner future is returned.
     private <T> CompletableFuture<T> startRebalanceStep(String groupId, Function<Group, CompletableFuture<T>> step) {
-        CompletableFuture<T> result = access.await(context.groups().submitAction(groupId, step));
+        CompletableFuture<T> result = access.await(access.submitAction(groupId, access.chargeToCaller(step)));
         request.releaseHeap();
         return result;
     }

@@ -8,14 +8,17 @@ import io.epochstore.kafka.group.MemberContext;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicCache;
 import io.epochstore.kafka.wire.Request;
+import io.epochstore.kafka.wire.Session;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.server.security.Permission;
 import io.grpc.Deadline;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -35,6 +38,8 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
  * catalog is read during the commit, and a commit with an outdated id is not acknowledged.
  */
 record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess access) {
+    private static final Duration MAX_PERIODIC_COMMIT_INTERVAL = Duration.ofMinutes(1);
+
     OffsetCommitHandler(BrokerContext context, Request request) {
         this(context, request, new GroupAccess(context, request));
     }
@@ -46,8 +51,8 @@ record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess a
                     access.checkAccess(Permission.READ, body.groupId());
                     Optional<CompletableFuture<OffsetCommitResponseData>> result = tryCommit(body, Map.of());
                     while (result.isEmpty()) {
-                        Map<TopicPartition, Uuid> replacedIds = access.await(
-                                context.groups().submitAction(body.groupId(), group -> findStoredIds(group, body)));
+                        Map<TopicPartition, Uuid> replacedIds =
+                                access.await(access.submitAction(body.groupId(), group -> findStoredIds(group, body)));
                         readTopics(body.topics().stream()
                                 .map(OffsetCommitRequestTopic::name)
                                 .filter(access::isVisibleTopic)
@@ -101,18 +106,11 @@ record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess a
             return Optional.of(CompletableFuture.completedFuture(createResponse(body, errors)));
         }
         MemberContext member = access.createMemberContext();
-        Optional<CompletableFuture<OffsetCommitResponseData>> commit = access.await(context.groups()
-                .submitAction(
-                        body.groupId(),
-                        group -> findStoredIds(group, accepted).entrySet().stream()
-                                        .allMatch(stored -> stored.getValue()
-                                                        .equals(requireNonNull(topics.get(stored.getKey()
-                                                                        .topic()))
-                                                                .getId())
-                                                || stored.getValue().equals(replacedIds.get(stored.getKey())))
-                                ? Optional.of(group.execute(
-                                        Group.Consistency.DURABLE, shard -> shard.commitOffset(member, accepted)))
-                                : Optional.empty()));
+        Optional<CompletableFuture<OffsetCommitResponseData>> commit = access.await(access.submitAction(
+                body.groupId(),
+                access.chargeToCaller(group -> mayReplace(findStoredIds(group, accepted), topics, replacedIds)
+                        ? Optional.of(startCommit(group, member, accepted))
+                        : Optional.empty())));
         return commit.map(stored ->
                 GroupAccess.withTimeout(stored.thenCombine(startVerification(topics), (response, _) -> {
                     response.topics()
@@ -122,6 +120,53 @@ record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess a
                                             Errors.forCode(partition.errorCode()))));
                     return createResponse(body, errors);
                 })));
+    }
+
+    private static boolean mayReplace(
+            Map<TopicPartition, Uuid> storedIds, Map<String, Topic> topics, Map<TopicPartition, Uuid> replacedIds) {
+        return storedIds.entrySet().stream()
+                .allMatch(stored -> stored.getValue()
+                                .equals(requireNonNull(
+                                                topics.get(stored.getKey().topic()))
+                                        .getId())
+                        || stored.getValue().equals(replacedIds.get(stored.getKey())));
+    }
+
+    private CompletableFuture<OffsetCommitResponseData> startCommit(
+            Group group, MemberContext member, OffsetCommitRequestData body) {
+        Supplier<CompletableFuture<OffsetCommitResponseData>> commit =
+                () -> group.execute(Group.Consistency.DURABLE, shard -> shard.commitOffset(member, body));
+        return isReset(group, body) ? request.startAudited(describeOffsets(body), commit) : commit.get();
+    }
+
+    /**
+     * A reset is a commit from outside the group. So are those of a consumer that assigns its own partitions, which differ only in that they
+     * recur on one connection and lower no offset.
+     */
+    private boolean isReset(Group group, OffsetCommitRequestData body) {
+        if (body.generationIdOrMemberEpoch() >= 0) {
+            return false;
+        }
+        long nowNanos = context.environment().clock().nanoTime();
+        Session.Commit previous =
+                request.getSession().lastCommit().getAndSet(new Session.Commit(body.groupId(), nowNanos));
+        return previous == null
+                || !previous.groupId().equals(body.groupId())
+                || nowNanos - previous.timeNanos() > MAX_PERIODIC_COMMIT_INTERVAL.toNanos()
+                || body.topics().stream()
+                        .anyMatch(topic -> topic.partitions().stream()
+                                .anyMatch(partition -> group.findOffset(
+                                                new TopicPartition(topic.name(), partition.partitionIndex()))
+                                        .filter(stored -> stored.offset() > partition.committedOffset())
+                                        .isPresent()));
+    }
+
+    private static String describeOffsets(OffsetCommitRequestData body) {
+        return body.topics().stream()
+                .map(topic -> topic.partitions().stream()
+                        .map(partition -> partition.partitionIndex() + "=" + partition.committedOffset())
+                        .collect(Collectors.joining(",", " " + topic.name() + ":", "")))
+                .collect(Collectors.joining("", body.groupId(), ""));
     }
 
     /** Fails with a retriable error unless all {@code topics} are current. */

@@ -80,19 +80,17 @@ record OffsetFetchHandler(BrokerContext context, Request request, GroupAccess ac
         requireNonNullElse(query.topics(), List.<OffsetFetchRequestTopics>of())
                 .forEach(topic -> topic.partitionIndexes()
                         .forEach(index -> partitions.add(new TopicPartition(topic.name(), index))));
-        List<CommittedOffset> stored = access.await(context.groups()
-                .submitOperation(
-                        query.groupId(),
-                        group -> group.executeQuery(shard -> {
-                            // This only validates the member's epoch.
-                            var _ = shard.fetchOffsets(
-                                    query.duplicate().setTopics(List.of()), SnapshotRegistry.LATEST_EPOCH);
-                            return query.topics() == null
-                                    ? group.listOffsets()
-                                    : partitions.stream()
-                                            .flatMap(partition -> group.findOffset(partition).stream())
-                                            .toList();
-                        })));
+        List<CommittedOffset> stored = access.await(access.submitOperation(
+                query.groupId(),
+                group -> group.executeQuery(shard -> {
+                    // This only validates the member's epoch.
+                    var _ = shard.fetchOffsets(query.duplicate().setTopics(List.of()), SnapshotRegistry.LATEST_EPOCH);
+                    return query.topics() == null
+                            ? group.listOffsets()
+                            : partitions.stream()
+                                    .flatMap(partition -> group.findOffset(partition).stream())
+                                    .toList();
+                })));
         request.chargeHeap((long) OFFSET_BYTES * stored.size());
         Map<TopicPartition, OffsetFetchResponsePartitions> answers = resolveOffsets(stored.stream()
                 .filter(offset -> access.isVisibleTopic(offset.partition().topic()))

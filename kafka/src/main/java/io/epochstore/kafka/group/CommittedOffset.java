@@ -31,7 +31,7 @@ public record CommittedOffset(
         return Topic.getSerial(topicId) == topic.serial() && partition.partition() < topic.partitionCount();
     }
 
-    /** Returns whether the cluster has been restored since the commit. */
+    /** Returns whether the cluster or the topic has been restored since the commit. */
     public boolean precedesRestore(Topic topic) {
         return !topicId.equals(topic.getId());
     }

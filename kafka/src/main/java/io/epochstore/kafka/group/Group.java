@@ -91,13 +91,15 @@ public final class Group {
 
     private long joinBytes;
     private TopicImage topics = TopicImage.UNKNOWN;
+    private String chargedPrincipal;
     private long chargedBytes;
     private boolean deleting;
     private boolean unloaded;
 
     /** Replays the records of {@code log}. */
-    Group(String groupId, Container container, GroupLog log, GroupRegistry registry) {
+    Group(String groupId, String principal, Container container, GroupLog log, GroupRegistry registry) {
         this.groupId = groupId;
+        this.chargedPrincipal = principal;
         this.container = container;
         this.log = log;
         this.registry = registry;
@@ -174,6 +176,15 @@ public final class Group {
             });
         }
         return discard();
+    }
+
+    /** Moves the group's heap to the share of {@code principal}, which is about to use it as a member or to commit. */
+    public void assignPrincipal(String principal) {
+        if (!unloaded && !principal.equals(chargedPrincipal)) {
+            registry.addCharge(chargedPrincipal, -chargedBytes);
+            registry.addCharge(principal, chargedBytes);
+            chargedPrincipal = principal;
+        }
     }
 
     /** Lets the state machine see {@code image}, unless it has a later one. */
@@ -253,7 +264,8 @@ public final class Group {
         var failure = new NotCoordinatorException("the group was unloaded");
         List.copyOf(pendingResults).forEach(result -> result.completeExceptionally(failure));
         timer.cancelAll();
-        registry.removeGroup(this, chargedBytes);
+        registry.addCharge(chargedPrincipal, -chargedBytes);
+        registry.removeGroup(this);
     }
 
     /** Charges the group's size, or throws if it has grown beyond a limit. */
@@ -262,7 +274,7 @@ public final class Group {
         if (heapBytes > chargedBytes) {
             registry.checkGroupSize(heapBytes, log.getRecords().getSizeBytes());
         }
-        registry.chargeBytes(heapBytes - chargedBytes, this);
+        registry.chargeBytes(chargedPrincipal, heapBytes - chargedBytes, this);
         chargedBytes = heapBytes;
     }
 

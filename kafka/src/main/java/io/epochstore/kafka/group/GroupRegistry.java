@@ -12,6 +12,7 @@ import io.epochstore.runtime.SerialExecutor;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,14 @@ import org.jspecify.annotations.Nullable;
  * thread-safe; everything else is confined to its executor.
  */
 public final class GroupRegistry {
+    /** The principal of groups that the node loads by itself, as of callers without authentication. */
+    private static final String NO_PRINCIPAL = "";
+
+    // A principal may hold this multiple of the free capacity, so alone it gets 3/4 for new groups and 7/8 for stored
+    // ones.
+    private static final int NEW_GROUP_FREE_MULTIPLE = 3;
+    private static final int STORED_GROUP_FREE_MULTIPLE = 7;
+
     /** A snapshot is one append. */
     private static final int MAX_STORED_BYTES = Limits.MAX_APPEND_BYTES - 1024;
 
@@ -54,6 +63,7 @@ public final class GroupRegistry {
 
     private final Set<Container> watchedContainers = new HashSet<>();
     private final AtomicLong usedBytes = new AtomicLong();
+    private final Map<String, Long> bytesByPrincipal = new HashMap<>();
 
     private static final class Slot {
         final Container container;
@@ -81,16 +91,18 @@ public final class GroupRegistry {
         this.capacityBytes = capacityBytes;
     }
 
-    /** Loads the group, and runs {@code action} on the executor. Actions run in the order of the calls. */
+    /** Loads the group, and runs {@code action} on the executor. Actions run in the order of the calls. A load is charged to {@code principal}. */
     @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed.
-    public <T> CompletableFuture<T> submitAction(String groupId, Function<Group, T> action) {
-        return executor.submit(() -> requestGroup(groupId).thenApply(action)).thenCompose(result -> result);
+    public <T> CompletableFuture<T> submitAction(String groupId, String principal, Function<Group, T> action) {
+        return executor.submit(() -> requestGroup(groupId, principal).thenApply(action))
+                .thenCompose(result -> result);
     }
 
     /** Like {@link #submitAction}, but also waits for the future that {@code operation} returns. */
     @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed.
-    public <T> CompletableFuture<T> submitOperation(String groupId, Function<Group, CompletableFuture<T>> operation) {
-        return submitAction(groupId, operation).thenCompose(result -> result);
+    public <T> CompletableFuture<T> submitOperation(
+            String groupId, String principal, Function<Group, CompletableFuture<T>> operation) {
+        return submitAction(groupId, principal, operation).thenCompose(result -> result);
     }
 
     /** Passes the groups of {@code container} whose ids pass {@code filter} to {@code action}, without loading them. Blocks. */
@@ -119,8 +131,9 @@ public final class GroupRegistry {
     /** Loads the group. For a loaded one, it does not count as a request. */
     CompletableFuture<?> preloadGroup(String groupId) {
         return executor.submit(() -> slots.containsKey(groupId))
-                .thenCompose(isLoaded ->
-                        isLoaded ? CompletableFuture.completedFuture(true) : submitAction(groupId, _ -> true));
+                .thenCompose(isLoaded -> isLoaded
+                        ? CompletableFuture.completedFuture(true)
+                        : submitAction(groupId, NO_PRINCIPAL, _ -> true));
     }
 
     /** Returns whether a group that no client has asked for may be loaded. */
@@ -154,23 +167,35 @@ public final class GroupRegistry {
         }
     }
 
-    /** Adds {@code bytes}, which may be negative. A new group gets only 3/4 of the capacity, so that existing ones can load and grow. */
-    void chargeBytes(long bytes, @Nullable Group owner) {
-        long limitBytes = owner == null || owner.hasSegment() ? capacityBytes : capacityBytes / 4 * 3;
-        while (bytes > 0 && getUsedBytes() + bytes > limitBytes) {
+    /** Adds {@code bytes}, which may be negative. A new group gets a smaller share, so that stored ones can load and grow. */
+    void chargeBytes(String principal, long bytes, @Nullable Group owner) {
+        int freeMultiple = owner == null || owner.hasSegment() ? STORED_GROUP_FREE_MULTIPLE : NEW_GROUP_FREE_MULTIPLE;
+        while (bytes > 0 && getHeldBytes(principal) + bytes > freeMultiple * (capacityBytes - getUsedBytes() - bytes)) {
             Group victim = slots.values().stream()
                     .map(slot -> slot.group)
                     .filter(group -> group != null && !group.equals(owner) && group.isIdle())
                     .findFirst()
                     .orElseThrow(() -> new CoordinatorNotAvailableException(
-                            "groups use %d of this node's %d bytes for them".formatted(getUsedBytes(), capacityBytes)));
+                            "groups use %d of this node's %d bytes for them, and those of the principal %d"
+                                    .formatted(getUsedBytes(), capacityBytes, getHeldBytes(principal))));
             evictGroup(victim);
         }
-        usedBytes.addAndGet(bytes);
+        addCharge(principal, bytes);
     }
 
-    void removeGroup(Group group, long chargedBytes) {
-        usedBytes.addAndGet(-chargedBytes);
+    /** Like {@link #chargeBytes}, without a limit. */
+    void addCharge(String principal, long bytes) {
+        usedBytes.addAndGet(bytes);
+        if (bytes != 0) {
+            bytesByPrincipal.merge(principal, bytes, (held, added) -> held + added == 0 ? null : held + added);
+        }
+    }
+
+    private long getHeldBytes(String principal) {
+        return bytesByPrincipal.getOrDefault(principal, 0L);
+    }
+
+    void removeGroup(Group group) {
         slots.computeIfPresent(group.getId(), (_, slot) -> group.equals(slot.group) ? null : slot);
     }
 
@@ -196,7 +221,7 @@ public final class GroupRegistry {
                                         .map(header -> header.summary().toListing(groupId))));
     }
 
-    private CompletableFuture<Group> requestGroup(String groupId) {
+    private CompletableFuture<Group> requestGroup(String groupId, String principal) {
         Container container = getContainerOfName.apply(GroupNames.getSegmentName(groupId));
         long nowNanos = environment.clock().nanoTime();
         Slot slot = slots.remove(groupId);
@@ -205,7 +230,7 @@ public final class GroupRegistry {
                 slot.group.unload();
             }
             slot = new Slot(container, nowNanos);
-            startLoad(groupId, slot);
+            startLoad(groupId, principal, slot);
         }
         slot.requestNanos = nowNanos;
         slots.put(groupId, slot);
@@ -216,10 +241,10 @@ public final class GroupRegistry {
         return slot.waiters.getLast();
     }
 
-    private void startLoad(String groupId, Slot slot) {
+    private void startLoad(String groupId, String principal, Slot slot) {
         var reservedBytes = new AtomicLong();
         LongConsumer reserveBytes = bytes -> {
-            chargeBytes(bytes, null);
+            chargeBytes(principal, bytes, null);
             reservedBytes.addAndGet(bytes);
         };
         reserveBytes.accept(Group.BASE_HEAP_BYTES);
@@ -237,9 +262,9 @@ public final class GroupRegistry {
                                         executor))))
                 .whenCompleteAsync(
                         (_, failure) -> {
-                            usedBytes.addAndGet(-reservedBytes.get());
+                            addCharge(principal, -reservedBytes.get());
                             if (failure == null) {
-                                finishLoad(groupId, slot, log);
+                                finishLoad(groupId, principal, slot, log);
                             } else {
                                 failLoad(groupId, slot, failure);
                             }
@@ -247,14 +272,14 @@ public final class GroupRegistry {
                         executor);
     }
 
-    private void finishLoad(String groupId, Slot slot, GroupLog log) {
+    private void finishLoad(String groupId, String principal, Slot slot, GroupLog log) {
         Group group = null;
         try {
             if (!slot.equals(slots.get(groupId))
                     || slot.container.getTermination().isDone()) {
                 throw new NotCoordinatorException("the group's container has moved");
             }
-            group = new Group(groupId, slot.container, log, this);
+            group = new Group(groupId, principal, slot.container, log, this);
             group.updateCharge();
         } catch (RuntimeException failure) {
             if (group != null) {

@@ -1,11 +1,11 @@
 package io.epochstore.kafka.partition;
 
-import io.epochstore.core.api.AttributeScan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.api.AttributeScan;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
@@ -160,9 +160,7 @@ public final class PartitionWriter {
             return;
         }
         opening = true;
-        CompletableFuture<Generation> opened = partition
-                .resolveSegmentId()
-                .thenCompose(this::startGeneration);
+        CompletableFuture<Generation> opened = partition.resolveSegmentId().thenCompose(this::startGeneration);
         executeAfter(
                 opened,
                 result -> {
@@ -219,7 +217,8 @@ public final class PartitionWriter {
         executeAfter(
                 partition
                         .getContainer()
-                        .scanUnconfirmedAttributes(partition.getSegmentName(), getProducerRange(producer.key.producerId()), 1)
+                        .scanUnconfirmedAttributes(
+                                partition.getSegmentName(), getProducerRange(producer.key.producerId()), 1)
                         .thenApply(scan -> {
                             checkSameSegment(segmentId, scan.segment().segmentId());
                             return decodeProducer(scan);

@@ -40,7 +40,10 @@ public final class ProduceWindow {
                     CompletableFuture.allOf(blocking.stream()
                             .map(partition -> partition.getWriter().prepareExpeditedCommit())
                             .toArray(CompletableFuture<?>[]::new)),
-                    () -> blocking.stream().map(Partition::getContainer).distinct().forEach(Container::expediteCommit));
+                    () -> blocking.stream()
+                            .map(Partition::getContainer)
+                            .distinct()
+                            .forEach(Container::expediteCommit));
         }
     }
 

@@ -72,7 +72,8 @@ public record Topic(
     /** Returns this deleted topic as an active one. Its encoding differs from every earlier one, so a delayed deletion has no effect. Its id
      * differs too, since its partitions may end before the offsets that groups have committed. */
     public Topic reactivate(int count) {
-        return new Topic(name, serial, State.ACTIVE, count, config, configVersion + (1L << Integer.SIZE), catalogSegmentId);
+        return new Topic(
+                name, serial, State.ACTIVE, count, config, configVersion + (1L << Integer.SIZE), catalogSegmentId);
     }
 
     Topic withState(State newState) {

@@ -1,10 +1,10 @@
 package io.epochstore.kafka.wire;
 
-import io.epochstore.kafka.partition.ProduceWindow;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochstore.kafka.batch.ChargedMemory;
+import io.epochstore.kafka.partition.ProduceWindow;
 import io.epochstore.kafka.partition.ProducerRetries;
 import io.epochstore.kafka.partition.ReadAhead;
 import io.epochstore.protocol.UserText;
@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -268,6 +269,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 new ProduceWindow(),
                 services.appends().window().createSampler(memory.getTenant()),
                 connection.openAuditLog(caller),
+                new AtomicReference<>(),
                 methodName -> connection.recordDenial(caller, methodName));
     }
 

@@ -2,6 +2,7 @@ package io.epochstore.kafka.wire;
 
 import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.runtime.Futures;
 import io.epochstore.server.listener.AuditLog;
 import io.epochstore.server.security.Permission;
 import io.netty.buffer.ByteBuf;
@@ -158,6 +159,14 @@ public final class Request {
         }
     }
 
+    /** Like {@link #runAudited}, for a change that does not block. */
+    public <T> CompletableFuture<T> startAudited(Object item, Supplier<CompletableFuture<T>> change) {
+        AuditLog.Call call = recordAuditedCall(item);
+        return change.get()
+                .whenComplete((_, failure) ->
+                        call.recordResult(failure == null ? "OK" : describeFailure(Futures.unwrap(failure))));
+    }
+
     private AuditLog.Call recordAuditedCall(Object item) {
         return session.auditLog()
                 .recordCall(
@@ -165,7 +174,7 @@ public final class Request {
                         AuditLog.quoteText(Ascii.truncate(item.toString(), MAX_AUDITED_LENGTH, "...")));
     }
 
-    private static String describeFailure(RuntimeException failure) {
+    private static String describeFailure(Throwable failure) {
         return "FAILED " + AuditLog.quoteText(String.valueOf(failure.getMessage()));
     }
 

@@ -1,7 +1,7 @@
 package io.epochstore.kafka.wire;
 
-import io.epochstore.kafka.partition.ProduceWindow;
 import io.epochstore.kafka.batch.ChargedMemory;
+import io.epochstore.kafka.partition.ProduceWindow;
 import io.epochstore.kafka.partition.ProducerRetries;
 import io.epochstore.kafka.partition.ReadAhead;
 import io.epochstore.server.listener.AuditLog;
@@ -10,8 +10,10 @@ import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;
 import io.epochstore.server.security.Caller;
 import java.net.InetAddress;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The caller of an authenticated connection, and its accounts in the node's budgets.
@@ -20,6 +22,7 @@ import java.util.stream.Stream;
  * @param responses for encoded responses other than records
  * @param deliveries for stored records
  * @param waitingHeap for the heap of requests whose duration the client decides. Its charges leave room for other clients
+ * @param lastCommit the latest offset commit without a membership
  * @param denialRecorder counts and logs a refusal of the named request
  */
 public record Session(
@@ -35,7 +38,10 @@ public record Session(
         ProduceWindow produceWindow,
         AppendWindow.Sampler appendSampler,
         AuditLog auditLog,
+        AtomicReference<@Nullable Commit> lastCommit,
         Consumer<String> denialRecorder) {
+    public record Commit(String groupId, long timeNanos) {}
+
     public String getTenant() {
         return memory.getTenant();
     }

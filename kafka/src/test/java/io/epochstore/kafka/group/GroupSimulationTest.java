@@ -1,6 +1,7 @@
 package io.epochstore.kafka.group;
 
 import static io.epochstore.kafka.group.SimulatedCoordinators.MEMBER;
+import static io.epochstore.kafka.group.SimulatedCoordinators.PRINCIPAL;
 import static io.epochstore.kafka.group.SimulatedCoordinators.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,6 +36,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.GroupMaxSizeReachedException;
 import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -161,7 +163,8 @@ class GroupSimulationTest {
                             .setMemberId(memberId)
                             .setAssignment(new byte[] {7})));
             assertThat(scheduler
-                            .await(first.groups().submitOperation(GROUP, group -> group.syncMember(MEMBER, sync)))
+                            .await(first.groups()
+                                    .submitOperation(GROUP, PRINCIPAL, group -> group.syncMember(MEMBER, sync)))
                             .assignment())
                     .containsExactly(7);
             first.container().close();
@@ -170,6 +173,7 @@ class GroupSimulationTest {
             Supplier<SyncGroupResponseData> syncAgain = () -> scheduler.await(second.groups()
                     .submitOperation(
                             GROUP,
+                            PRINCIPAL,
                             group -> group.syncMember(MEMBER, sync.duplicate().setAssignments(List.of()))));
             assertThat(syncAgain.get().assignment()).containsExactly(7);
             scheduler.sleep(Duration.ofSeconds(11));
@@ -203,6 +207,18 @@ class GroupSimulationTest {
     }
 
     @Test
+    void principalAtItsShareLeavesHeapForAnother() {
+        runScenario(1, (cluster, _) -> {
+            Node node = cluster.takeOver();
+
+            assertThat(countJoinsUntilRefusal(node, "heavy")).isGreaterThan(20);
+            assertThat(node.groups().getUsedBytes()).isBetween(CAPACITY_BYTES * 2 / 3, CAPACITY_BYTES * 7 / 8);
+            assertThat(countJoinsUntilRefusal(node, "light")).isGreaterThanOrEqualTo(3);
+            assertThat(node.groups().getUsedBytes()).isLessThan(CAPACITY_BYTES);
+        });
+    }
+
+    @Test
     void monitorReportsLagWithoutRequestsAndRemovesWhatIsObsolete() {
         runScenario(1, (cluster, environment) -> {
             Scheduler scheduler = environment.scheduler();
@@ -219,6 +235,7 @@ class GroupSimulationTest {
             scheduler.await(first.groups()
                     .submitOperation(
                             "old",
+                            PRINCIPAL,
                             group -> group.execute(
                                     Group.Consistency.DURABLE, _ -> new CoordinatorResult<>(List.of(oldCommit)))));
             Node node = cluster.takeOver();
@@ -281,6 +298,29 @@ class GroupSimulationTest {
 
     private static CompletableFuture<JoinGroupResponseData> startJoin(
             Node node, String groupId, String memberId, int metadataBytes) {
+        return startJoin(node, PRINCIPAL, groupId, memberId, metadataBytes);
+    }
+
+    /** Returns the number of new groups that {@code principal} can fill with one member each. Their rebalances stay pending. */
+    private static int countJoinsUntilRefusal(Node node, String principal) {
+        for (int count = 0; ; count++) {
+            String groupId = principal + count;
+            try {
+                String memberId = node.scheduler()
+                        .await(startJoin(node, principal, groupId, "", 0))
+                        .memberId();
+                CompletableFuture<?> join = startJoin(node, principal, groupId, memberId, 100_000);
+                if (node.scheduler().awaitCompletion(join, Duration.ofMillis(1))) {
+                    node.scheduler().await(join);
+                }
+            } catch (CoordinatorNotAvailableException _) {
+                return count;
+            }
+        }
+    }
+
+    private static CompletableFuture<JoinGroupResponseData> startJoin(
+            Node node, String principal, String groupId, String memberId, int metadataBytes) {
         JoinGroupRequestData request = new JoinGroupRequestData()
                 .setGroupId(groupId)
                 .setMemberId(memberId)
@@ -289,7 +329,7 @@ class GroupSimulationTest {
                 .setRebalanceTimeoutMs(10_000);
         request.protocols()
                 .add(new JoinGroupRequestProtocol().setName("protocol").setMetadata(new byte[metadataBytes]));
-        return node.groups().submitOperation(groupId, group -> group.joinMember(MEMBER, request));
+        return node.groups().submitOperation(groupId, principal, group -> group.joinMember(MEMBER, request));
     }
 
     /** Each commit sets a prefix of the partitions to a higher offset, so any state that is the result of whole commits is descending. */

@@ -38,6 +38,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 /** Successive owners of one real container in the simulator, each with its own registry. Earlier ones keep running. */
 final class SimulatedCoordinators {
     static final Topic TOPIC = new Topic("topic", 1, Topic.State.ACTIVE, 4096, TopicConfig.DEFAULT, 0, 2);
+    static final String PRINCIPAL = "principal";
     static final MemberContext MEMBER = new MemberContext(0, 9, "client", InetAddress.getLoopbackAddress(), _ -> true);
 
     private static final ClusterRecord CLUSTER = new ClusterRecord(new UUID(1, 2), 1, List.of("bucket"));
@@ -67,6 +68,7 @@ final class SimulatedCoordinators {
                                     .toList())));
             return groups.submitOperation(
                     groupId,
+                    PRINCIPAL,
                     group -> group.execute(Group.Consistency.DURABLE, shard -> shard.commitOffset(MEMBER, request)));
         }
 
@@ -77,7 +79,8 @@ final class SimulatedCoordinators {
         /** Returns the offsets by partition. */
         List<Long> fetchOffsets(String groupId) {
             return scheduler
-                    .await(groups.submitOperation(groupId, group -> group.executeQuery(_ -> group.listOffsets())))
+                    .await(groups.submitOperation(
+                            groupId, PRINCIPAL, group -> group.executeQuery(_ -> group.listOffsets())))
                     .stream()
                     .sorted(Comparator.comparingInt(offset -> offset.partition().partition()))
                     .map(CommittedOffset::offset)

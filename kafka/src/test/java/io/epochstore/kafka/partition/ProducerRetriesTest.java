@@ -1,16 +1,16 @@
 package io.epochstore.kafka.partition;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.server.memory.EvictingBudget;
 import java.time.Duration;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProducerRetriesTest {
     private static final ProducerRetries.Key KEY = new ProducerRetries.Key("trucks", 0, 1, (short) 0);

@@ -17,8 +17,10 @@ class ClusterMapTest {
         Map<String, Broker> starting = ClusterMap.assignBrokerIds(List.of(), SELF);
 
         assertThat(starting).containsOnlyKeys("self");
-        assertThat(ClusterMap.assignBrokerIds(List.of(createMember("other"), SELF), SELF)).containsAllEntriesOf(starting);
-        assertThat(ClusterMap.assignBrokerIds(List.of(createMember("other")), SELF)).containsOnlyKeys("other");
+        assertThat(ClusterMap.assignBrokerIds(List.of(createMember("other"), SELF), SELF))
+                .containsAllEntriesOf(starting);
+        assertThat(ClusterMap.assignBrokerIds(List.of(createMember("other")), SELF))
+                .containsOnlyKeys("other");
     }
 
     /** Some of these names have equal hashes. */
@@ -37,6 +39,9 @@ class ClusterMapTest {
     }
 
     private static Member createMember(String nodeId) {
-        return Member.newBuilder().setNodeId(nodeId).setClientAddress("127.0.0.1:7400").build();
+        return Member.newBuilder()
+                .setNodeId(nodeId)
+                .setClientAddress("127.0.0.1:7400")
+                .build();
     }
 }

@@ -118,7 +118,10 @@ class CommitScheduleTest {
                 node.sleep(Duration.ofMillis(5));
             }
 
-            assertThat(containers.stream().mapToInt(container -> container.writeCount).sum() / 10.0)
+            assertThat(containers.stream()
+                                    .mapToInt(container -> container.writeCount)
+                                    .sum()
+                            / 10.0)
                     .as(name)
                     .isBetween(0.97 * minRate, 1.03 * maxRate);
         });
