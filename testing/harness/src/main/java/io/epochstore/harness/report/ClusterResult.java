@@ -40,6 +40,8 @@ public record ClusterResult(
             @Nullable Double nodeCpuSeconds,
             @Nullable Long peakNodeRssBytes,
             @Nullable Double emulatorCpuSeconds,
+            @Nullable Double zooKeeperCpuSeconds,
+            @Nullable Long zooKeeperWriteCount,
             @Nullable StoreTraffic traffic,
             @Nullable StoreTraffic logBucketTraffic) {}
 }

@@ -39,6 +39,8 @@ public record HostResult(int nodeIndex, Interval window, List<UsageSample> sampl
                 cpuMillis / 1000.0,
                 peakRssBytes == 0 ? null : peakRssBytes,
                 cluster.cost().emulatorCpuSeconds(),
+                cluster.cost().zooKeeperCpuSeconds(),
+                cluster.cost().zooKeeperWriteCount(),
                 cluster.cost().traffic(),
                 cluster.cost().logBucketTraffic());
     }

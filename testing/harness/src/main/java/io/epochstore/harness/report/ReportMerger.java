@@ -149,10 +149,8 @@ public final class ReportMerger {
         DoubleSummaryStatistics peakLoadRates = Timeline.summarizePeakLoadRates(cluster, shards);
         putNumber("peakLoadMinMBps", peakLoadRates.getMin());
         putNumber("peakLoadMaxMBps", peakLoadRates.getMax());
-        putRatio(
-                "sustainedMBps",
-                acknowledgedBytes / BYTES_PER_MB,
-                RunClock.toSeconds(cluster.settledMicros() - cluster.window().startMicros()));
+        double secondsUntilSettled = RunClock.toSeconds(cluster.settledMicros() - cluster.window().startMicros());
+        putRatio("sustainedMBps", acknowledgedBytes / BYTES_PER_MB, secondsUntilSettled);
         putRatio("mbPerCpuSecond", acknowledgedBytes / BYTES_PER_MB, cost.nodeCpuSeconds());
         putRatio("appendsPerCpuSecond", (double) appendCount, cost.nodeCpuSeconds());
         putNumber("peakNodeRssMB", peakRssBytes == null ? null : peakRssBytes / BYTES_PER_MB);
@@ -160,6 +158,9 @@ public final class ReportMerger {
         putNumber(
                 "settleSeconds",
                 RunClock.toSeconds(cluster.settledMicros() - cluster.window().endMicros()));
+        putNumber("zookeeperCpuSeconds", cost.zooKeeperCpuSeconds());
+        Long writeCount = cost.zooKeeperWriteCount();
+        putNumber("zookeeperWritesPerSecond", writeCount == null ? null : writeCount / secondsUntilSettled);
         putNumber("emulatorCpuSeconds", cost.emulatorCpuSeconds());
         EmulatorLoad emulatorLoad = cluster.emulatorLoad();
         putNumber("emulatorLatePercent", emulatorLoad == null ? null : emulatorLoad.latePercent());

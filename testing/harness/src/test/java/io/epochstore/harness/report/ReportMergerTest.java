@@ -48,7 +48,7 @@ class ReportMergerTest {
             List.of(2L, 2L),
             new GarbageSummary(null, 0, 0, 0),
             null,
-            new ClusterResult.Cost(2.0, null, null, null, null),
+            new ClusterResult.Cost(2.0, null, null, 0.5, 600L, null, null),
             new Violations().toSummary());
 
     @Test
@@ -64,6 +64,8 @@ class ReportMergerTest {
         assertFigure(report, "unexplainedTakeovers", 1);
         assertFigure(report, "mbPerCpuSecond", 2.5);
         assertFigure(report, "sustainedMBps", 0.045);
+        assertFigure(report, "zookeeperCpuSeconds", 0.5);
+        assertFigure(report, "zookeeperWritesPerSecond", 600 / 110.0);
         assertThat(report.fields())
                 .containsEntry("valid", true)
                 .containsEntry("silentStallMaxMs", null)
