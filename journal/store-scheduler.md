@@ -75,7 +75,7 @@ A class, and a container within it, may hold a multiple of the *free* connection
 Counting a container's connections over all classes was wrong: its stalled readers blocked its own appends. The limit cost a lone takeover of a full live log one more round trip; see [takeover-requests.md](takeover-requests.md).
 
 The HTTP pool kept connections by event loop, and replaced another loop's idle connection by a new one. A busy node then reached over 700 descriptors, because closing is
-asynchronous. Now it replaces one at a time, and borrows the others.
+asynchronous. It then replaced one at a time, and borrowed the others. That still [reconnected for most requests](vehicles-on-machines.md#run-2-no-faults-100-s-with-metrics) with many buckets.
 
 ## On real processes
 

@@ -1,20 +1,21 @@
 package io.epochstore.localcluster;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.HostAndPort;
 import io.epochstore.runtime.network.LoopbackPorts;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.net.Socket;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.List;
-import java.util.function.Function;
 
 /** The single ZooKeeper server of a {@link LocalCluster}. Thread-safe. */
 public final class LocalZooKeeper {
@@ -50,7 +51,8 @@ public final class LocalZooKeeper {
         try (var socket = new Socket(address.getHost(), address.getPort())) {
             socket.setSoTimeout(STATUS_TIMEOUT_MILLIS);
             socket.getOutputStream().write("srvr".getBytes(US_ASCII));
-            Matcher matcher = TRANSACTION_ID.matcher(new String(socket.getInputStream().readAllBytes(), US_ASCII));
+            Matcher matcher =
+                    TRANSACTION_ID.matcher(new String(socket.getInputStream().readAllBytes(), US_ASCII));
             return matcher.find() ? OptionalLong.of(Long.parseLong(matcher.group(1), 16)) : OptionalLong.empty();
         } catch (IOException _) {
             return OptionalLong.empty();

@@ -20,6 +20,7 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -93,6 +94,28 @@ class HttpTransportTest {
         startEchoServer(HttpServer.create());
         connect("http://127.0.0.1:" + server.getAddress().getPort(), LONG_TIMEOUT);
         assertEcho("/fixed", createCompositeBody(heapPercent));
+    }
+
+    @Test
+    void requestsOfSeveralLoopsKeepTheirConnections() throws Exception {
+        startEchoServer(HttpServer.create());
+        var twoLoops = new EventLoopPool("test", 2);
+        try {
+            URI origin = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+            transport = new HttpTransport(origin, null, LONG_TIMEOUT, SystemEnvironment.create(), twoLoops, allocator);
+            for (int round = 0; round < 50; round++) {
+                for (EventExecutor loop : twoLoops) {
+                    var head = new RequestHead(HttpMethod.PUT, "/fixed", "Host: test\r\n");
+                    HttpTransport.awaitResponse(loop.submit(() -> transport.send(head, Unpooled.EMPTY_BUFFER))
+                                    .get())
+                            .release();
+                }
+            }
+            assertThat(clientPorts).hasSizeLessThanOrEqualTo(2);
+        } finally {
+            transport.close();
+            var _ = twoLoops.shutdownGracefully(0, 10, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
     }
 
     @Test

@@ -149,7 +149,8 @@ public final class ReportMerger {
         DoubleSummaryStatistics peakLoadRates = Timeline.summarizePeakLoadRates(cluster, shards);
         putNumber("peakLoadMinMBps", peakLoadRates.getMin());
         putNumber("peakLoadMaxMBps", peakLoadRates.getMax());
-        double secondsUntilSettled = RunClock.toSeconds(cluster.settledMicros() - cluster.window().startMicros());
+        double secondsUntilSettled =
+                RunClock.toSeconds(cluster.settledMicros() - cluster.window().startMicros());
         putRatio("sustainedMBps", acknowledgedBytes / BYTES_PER_MB, secondsUntilSettled);
         putRatio("mbPerCpuSecond", acknowledgedBytes / BYTES_PER_MB, cost.nodeCpuSeconds());
         putRatio("appendsPerCpuSecond", (double) appendCount, cost.nodeCpuSeconds());
