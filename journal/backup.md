@@ -81,8 +81,28 @@ compilation dominates a run of this length. None of them was adopted on one nois
 On an idle machine at c89ac7a3, with 4 cores for the command alone and latency in both stores, first backups reached 0.58 to 0.81 GB/s on only 1.4 to 1.7 cores. So CPU time was a wrong guess for the limit. We infer that it is
 the 1 GiB of buffers: a 64 MB chunk takes about a second to read and write at the emulator's 90 MB/s a connection. A larger budget was not tried.
 
+## After a repair
+
+Every repair, and each `resolve` and `release`, began a generation. That copied the container three times, and one repaired container made the replica unpromotable.
+
+| Option | Verdict |
+|---|---|
+| Copy the other generations into one directory at the promotion | It copies data, and can meet the late DELETE of a prune |
+| A directory for each container in the promoted store | A permanent mapping of keys in every node and tool |
+| The backup continues unless the previous one marks a key that returns | Unsound. A repair drops all marks, and a second one can then reference such a key |
+| **The repair states the version that it continues** | It knows whether it references a chunk outside the proved version. If it does not, a dropped key stays dropped, which is all that a generation needs |
+
+The row names the version and not only the history, because a repair cannot see the loss of the last few journal records, and a backup may have had them.
+
+A restored cluster listed its lost+found without the chunks. They are now copied beside the damaged ones, since they need not be intact, and may be dropped as live chunks while they stay listed.
+Copying them was not enough: the restored store lacks the epoch records that prove their offsets, so `repair adopt` made an empty segment. An entry with the reason `NO_SEGMENT` is now that proof.
+
+## A sweep beside a follower
+
+Some attempt is always pending beside a follower, so the sweep never ran. It now keeps the unreferenced chunks of each page with the attempts of that moment, and deletes those that are still unreferenced
+once a backup supersedes these attempts. The model's sweep has the same two steps.
+
 ## Not built
 
-- A promotion of containers in different generations. Copying them into one directory could meet the late DELETE of a prune.
-- A sweep beside a follower. Some attempt is always pending, so the sweep would have to keep its candidates until a later backup.
+- A promotion after a repair that rebuilt lost rows in only some containers. Such a history may reference a dropped key again.
 - A late duplicate of the DELETE with which `backup verify --store` replaces a corrupt chunk can remove the new copy. The next verification finds that.

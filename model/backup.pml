@@ -1,5 +1,5 @@
 /* A repository of one container: two backup processes, prunes, a sweep, a promotion, and a restore after which the source references an
- * old chunk again. Models BackupCreator, ContainerBackup, Pruner and Promotion; pins.pml shows that a pinned version stays readable.
+ * old chunk again. A repair that references none again counts as the same history. Models BackupCreator, ContainerBackup, Pruner, Sweeper and Promotion; pins.pml shows that a pinned version stays readable.
  * A set of chunks is a bit mask, with KEY_COUNT bits for each generation. A change of the catalog is one step, and a DELETE executes at
  * any time after it is sent. A process may be killed at any step. */
 
@@ -21,6 +21,8 @@ bit is_promoted;
 
 #define PROMOTED_CHUNK BIT(KEY_COUNT * MAX_ATTEMPTS)
 short promoted_chunks, stored_chunks, sent_deletes, listed_chunks;
+byte listed_attempts;
+bit has_listed_attempts;
 
 mtype = { IDLE, BASE_READ, PINNED, COPYING };
 typedef Attempt { mtype phase = IDLE; byte base_id, base_number, number, generation; bit history; short chunks, pending_chunks }
@@ -103,9 +105,9 @@ end:
 #if defined(MUTANT_SWEEP_IGNORES_ATTEMPTS)
 #define ARE_ATTEMPTS_SUPERSEDED !is_promoted
 #elif defined(UNSAFE_SWEEP_AFTER_PROMOTION)
-#define ARE_ATTEMPTS_SUPERSEDED (unpublished_attempts < BIT(latest_base_number + 1))
+#define ARE_ATTEMPTS_SUPERSEDED (listed_attempts < BIT(latest_base_number + 1))
 #else
-#define ARE_ATTEMPTS_SUPERSEDED (unpublished_attempts < BIT(latest_base_number + 1) && !is_promoted)
+#define ARE_ATTEMPTS_SUPERSEDED (listed_attempts < BIT(latest_base_number + 1) && !is_promoted)
 #endif
 #ifdef UNSAFE_DELETE_BEFORE_CATALOG
 #define IS_DROPPED(backup) true
@@ -128,10 +130,11 @@ end:
   /* The promoted cluster writes a chunk into the repository. Its pin keeps the chunks of all retained backups. */
   :: d_step { backup_count > 0 && !is_promoted ->
        is_promoted = 1; promoted_chunks = PROMOTED_CHUNK; stored_chunks = stored_chunks | PROMOTED_CHUNK }
-  /* The sweep lists, and then reads the catalog. */
+  /* The sweep lists, then reads the unpublished attempts from the catalog, and waits for a catalog that supersedes them. */
   :: d_step { listed_chunks == 0 && backup_count > 0 -> listed_chunks = stored_chunks }
-  :: d_step { listed_chunks != 0 && ARE_ATTEMPTS_SUPERSEDED ->
-       sent_deletes = sent_deletes | (listed_chunks & ~RETAINED_CHUNKS); listed_chunks = 0 }
+  :: d_step { listed_chunks != 0 && !has_listed_attempts -> listed_attempts = unpublished_attempts; has_listed_attempts = 1 }
+  :: d_step { has_listed_attempts && ARE_ATTEMPTS_SUPERSEDED ->
+       sent_deletes = sent_deletes | (listed_chunks & ~RETAINED_CHUNKS); listed_chunks = 0; listed_attempts = 0; has_listed_attempts = 0 }
   /* A DELETE stays in flight, because the network can also repeat it. */
   :: d_step { stored_chunks & sent_deletes -> stored_chunks = stored_chunks & ~sent_deletes }
   od

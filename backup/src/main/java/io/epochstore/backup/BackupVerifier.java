@@ -88,6 +88,12 @@ public final class BackupVerifier {
         copier.forEachChunk(version.listTables().stream(), table -> verifyChunk(version, table.key()));
         version.scanDataChunks().forEach(chunk -> progress.addPlanned(chunk.sizeBytes()));
         copier.forEachChunk(version.scanDataChunks(), chunk -> verifyChunk(version, chunk.key()));
+        ChunkDirectory unverified =
+                repository.openDamagedChunks(version.getManifest().generation());
+        version.getManifest().lostAndFoundKeys().stream()
+                .filter(key -> !unverified.exists(key.format()))
+                .forEach(key -> addProblem(
+                        "the repository lacks " + unverified.formatPath(key.format()) + ", a chunk of lost+found"));
         version.getRows()
                 .scanSegments(0)
                 .filter(segment -> !segment.isDeleted())

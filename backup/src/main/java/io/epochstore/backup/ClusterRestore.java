@@ -10,6 +10,7 @@ import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.ChunkDirectory;
 import io.epochstore.backup.repository.Manifest;
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.core.bucket.BucketEditor;
@@ -20,11 +21,14 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.KeyListing;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.layout.RestoreMarkers;
 import io.epochstore.core.format.layout.RetentionPause;
 import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.core.format.metadata.GarbageRow;
+import io.epochstore.core.format.metadata.LostAndFoundRow;
+import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.PinSelector;
 import io.epochstore.core.format.metadata.PinnedVersion;
@@ -175,7 +179,9 @@ public final class ClusterRestore {
                                 : version.scanChunks(),
                         objects,
                         buckets.getRecord()));
-        List<HistoryReport> reports = mapContainers(pending, container -> commitContainer(container, inPlace));
+        forEachVersion(pending, version -> copyLostAndFound(version, objects, buckets.getRecord()));
+        List<HistoryReport> reports =
+                mapContainers(pending, container -> commitContainer(container, buckets.getRecord(), inPlace));
         markers.markFinished();
         return new Result(backup, reports);
     }
@@ -280,14 +286,49 @@ public final class ClusterRestore {
         });
     }
 
+    private void copyLostAndFound(StoredVersion version, ObjectStore objects, BucketRecord buckets) {
+        Manifest manifest = version.getManifest();
+        Set<ChunkKey> storedKeys = new HashSet<>(manifest.lostAndFoundKeys());
+        ChunkDirectory directory = repository.openDamagedChunks(manifest.generation());
+        copier.forEachChunk(
+                version.listLostAndFoundChunks().stream().filter(chunk -> storedKeys.contains(chunk.key())),
+                chunk -> findRestoredKey(chunk.key(), buckets).ifPresent(targetKey -> {
+                    if (!copier.copyUnlessAbsent(chunk.key(), directory, objects, targetKey)) {
+                        throw CorruptObjectException.forMissingObject(
+                                directory.formatPath(chunk.key().format()), "a manifest in the repository lists it");
+                    }
+                }));
+    }
+
+    /** Log buckets are not restored, and the bytes of a log chunk do not name their bucket. Returns empty for a retired chunk bucket. */
+    private static Optional<ChunkKey> findRestoredKey(ChunkKey key, BucketRecord buckets) {
+        return key instanceof LogKey copy
+                ? Optional.of(copy.inBucket(ChunkKey.HASHED))
+                : Optional.of(key)
+                        .filter(_ -> key.bucket() == ChunkKey.HASHED
+                                || buckets.listInUse().contains(key.bucket()));
+    }
+
+    /** Leaves only the entries whose chunks the backup has, under their restored keys. */
+    private static void rewriteLostAndFound(MetadataBatch rows, Manifest manifest, BucketRecord buckets) {
+        Set<ChunkKey> storedKeys = new HashSet<>(manifest.lostAndFoundKeys());
+        List<LostAndFoundRow> entries = rows.scanLostAndFound().toList();
+        entries.forEach(rows::deleteLostAndFound);
+        entries.stream()
+                .filter(entry -> storedKeys.contains(entry.key()))
+                .forEach(entry -> findRestoredKey(entry.key(), buckets)
+                        .ifPresent(key -> rows.putLostAndFound(entry.withKey(key))));
+    }
+
     /** The marks and the pins of backups concern the original's buckets, so they are dropped. The audit finds what a repository has in addition. */
-    private HistoryReport commitContainer(PendingContainer container, boolean inPlace) {
+    private HistoryReport commitContainer(PendingContainer container, BucketRecord buckets, boolean inPlace) {
         PinnedVersion version = container.version().getManifest().version();
         return container.history().commit(version.tables(), version.epoch(), IdRenewal.ALL, rows -> {
             List<GarbageRow> marks = rows.scanGarbage().toList();
             if (!marks.isEmpty()) {
                 rows.removeGarbage(marks);
             }
+            rewriteLostAndFound(rows, container.version().getManifest(), buckets);
             rows.scanPins()
                     .filter(pin -> pin.holder() == PinRow.Holder.BACKUP || pin.holder() == PinRow.Holder.RESTORE)
                     .toList()

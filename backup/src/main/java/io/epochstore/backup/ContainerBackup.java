@@ -20,12 +20,15 @@ import io.epochstore.core.format.metadata.PinnedVersion;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.core.format.table.TableStore;
-import io.epochstore.runtime.Environment;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -58,20 +61,32 @@ final class ContainerBackup {
         this.source = source;
         this.lease = lease;
         this.copier = copier;
-        long historyEpoch = readHistoryEpoch(containerId, pinned);
-        // Another history may reference a key again that a prune is deleting, so it shares no directory with its
-        // predecessor.
+        var sourceStore = new ContainerStore(
+                source.getObjects(),
+                repository.getIdentity().clusterId(),
+                containerId,
+                Rereader.withBackoff(repository.getEnvironment()));
+        Lineage lineage = Format.isSameHistory(Format.FIRST_EPOCH, pinned.epoch())
+                ? Lineage.ROOT
+                : readSourceRows(sourceStore, pinned, Lineage::load);
+        // A history that may reference a key again which a prune is deleting shares no directory with its predecessor.
+        Predicate<Manifest> isContinued = earlier -> earlier.historyEpoch() == lineage.getFirstEpoch()
+                ? pinned.compareTo(earlier.version()) >= 0
+                : readSourceRows(
+                        sourceStore,
+                        pinned,
+                        rows -> lineage.continuesVersion(earlier.historyEpoch(), earlier.version(), rows));
         base = earlierCopy
                 .or(() -> latestBackup.map(
                         backup -> PartialCopy.ofComplete(repository.readManifest(backup, containerId))))
-                .filter(copy -> copy.manifest().isContinuedBy(historyEpoch, pinned));
+                .filter(copy -> isContinued.test(copy.manifest()));
         // Attempts with one base share a new generation, so they resume each other. None chooses it after the next
         // backup.
         generation = base.map(copy -> copy.manifest().generation())
                 .orElse(latestBackup
                         .map(backup -> Math.toIntExact(backup.backupId()))
                         .orElse(0));
-        version = new StoredVersion(repository, new Manifest(containerId, generation, historyEpoch, pinned, List.of()));
+        version = new StoredVersion(repository, new Manifest(containerId, generation, lineage.getFirstEpoch(), pinned));
     }
 
     /** Copies the new tables, and passes every chunk that the version of the base lacks to {@code onPlanned}. */
@@ -104,7 +119,28 @@ final class ContainerBackup {
         Optional<PartialCopy.Cursor> cursor = base.map(PartialCopy::cursor)
                 .orElse(Optional.of(PartialCopy.Cursor.START))
                 .flatMap(start -> copyExtents(start, deadline));
-        return new PartialCopy(version.getManifest().withDamagedKeys(List.copyOf(damagedKeys.values())), cursor);
+        return new PartialCopy(
+                version.getManifest().withKeys(List.copyOf(damagedKeys.values()), copyLostAndFound()), cursor);
+    }
+
+    /** Returns the chunks of lost+found that the repository has. The repair's pin keeps them in the source. */
+    private List<ChunkKey> copyLostAndFound() {
+        Set<ChunkKey> storedKeys = ConcurrentHashMap.newKeySet();
+        base.ifPresent(copy -> storedKeys.addAll(copy.manifest().lostAndFoundKeys()));
+        List<ChunkReference> chunks = version.listLostAndFoundChunks();
+        copier.forEachChunk(chunks.stream().filter(chunk -> !storedKeys.contains(chunk.key())), chunk -> {
+            ChunkKey key = chunk.key();
+            if (copier.copyUnlessAbsent(key, source.getObjects(), repository.openDamagedChunks(generation), key)) {
+                storedKeys.add(key);
+            } else {
+                LoggerFactory.getLogger(ContainerBackup.class)
+                        .warn("The store lacks the chunk {} of an entry in lost+found", key);
+            }
+        });
+        return chunks.stream()
+                .map(ChunkReference::key)
+                .filter(storedKeys::contains)
+                .toList();
     }
 
     /** Returns the position of the first extent that {@code deadline} has left, or empty if there is none. */
@@ -122,23 +158,14 @@ final class ContainerBackup {
                 .map(next -> new PartialCopy.Cursor(next.segmentId(), next.startOffset()));
     }
 
-    private long readHistoryEpoch(int containerId, PinnedVersion pinned) {
-        if (Format.isSameHistory(Format.FIRST_EPOCH, pinned.epoch())) {
-            return Format.FIRST_EPOCH;
-        }
-        Environment environment = repository.getEnvironment();
-        var store = new ContainerStore(
-                source.getObjects(),
-                repository.getIdentity().clusterId(),
-                containerId,
-                Rereader.withBackoff(environment));
-        var tables = new TableStore(store, environment.scheduler(), new BlockCache(0), TableSettings.DEFAULT);
+    private <T> T readSourceRows(ContainerStore store, PinnedVersion pinned, Function<MetadataView, T> query) {
+        var tables = new TableStore(
+                store, repository.getEnvironment().scheduler(), new BlockCache(0), TableSettings.DEFAULT);
         try {
             return store.rereadOnFailure(
-                            () -> Lineage.load(new MetadataView(containerId, tables.openView(pinned.tables()))))
-                    .getFirstEpoch();
+                    () -> query.apply(new MetadataView(store.containerId(), tables.openView(pinned.tables()))));
         } catch (CorruptObjectException failure) {
-            lease.verifyPin(containerId);
+            lease.verifyPin(store.containerId());
             throw describeTableDamage(failure);
         }
     }

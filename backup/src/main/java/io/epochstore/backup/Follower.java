@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,7 @@ public final class Follower {
     private final Clock clock;
     private final Deque<Backup> ownBackups = new ArrayDeque<>();
     private volatile long coveredTimeMillis;
+    private CompletableFuture<Void> sweep = CompletableFuture.completedFuture(null);
 
     /** Reads the catalog. Blocks. */
     public Follower(Repository repository, BackupCreator creator) {
@@ -69,6 +71,7 @@ public final class Follower {
                 ownBackups.addLast(backup);
                 onPublished.accept(backup);
                 dropReplacedBackups();
+                startSweep(interval);
             });
             repository
                     .getEnvironment()
@@ -77,7 +80,19 @@ public final class Follower {
         }
     }
 
-    /** Omits the sweep, whose listing would delay the next backup. */
+    /** The sweep runs in a task of its own, since its listing would delay the next backup. */
+    private void startSweep(Duration interval) {
+        if (sweep.isDone()) {
+            sweep = repository.getEnvironment().scheduler().forkAction("sweep", () -> {
+                try {
+                    new Pruner(repository).sweepBesideBackups(interval);
+                } catch (ObjectStoreException | CorruptObjectException failure) {
+                    LOGGER.warn("The sweep failed and will be repeated: {}", failure.getMessage());
+                }
+            });
+        }
+    }
+
     private void dropReplacedBackups() {
         List<Backup> replaced = ownBackups.stream()
                 .limit(Math.max(0, ownBackups.size() - KEPT_BACKUP_COUNT))

@@ -33,7 +33,7 @@ public final class Promotion {
         if (Set.copyOf(generations).size() > 1) {
             throw new BackupFailedException(
                     "backup " + backup.backupId()
-                            + " cannot be promoted, because a repair has started a new history in only some containers; use 'epochstore restore --store'");
+                            + " cannot be promoted, because a repair of lost metadata has moved some containers to another directory; use 'epochstore restore --store'");
         }
         generation = generations.getFirst();
     }

@@ -1,26 +1,24 @@
 package io.epochstore.backup;
 
-import com.google.common.collect.Iterators;
 import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Catalog;
 import io.epochstore.backup.repository.ChunkDirectory;
 import io.epochstore.backup.repository.Repository;
-import io.epochstore.backup.repository.Repository.StoredChunk;
-import io.epochstore.backup.repository.Repository.StoredManifest;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -81,7 +79,10 @@ public final class Pruner {
         boolean needsSweep = sweep == Sweep.ALWAYS
                 || !areDiffsComplete
                 || !catalog.attemptNumbers().isEmpty();
-        boolean isSwept = needsSweep && sweep != Sweep.NEVER && trySweep(catalog);
+        boolean isSwept = needsSweep
+                && sweep != Sweep.NEVER
+                && catalog.supersedesAttempts(catalog.attemptNumbers())
+                && new Sweeper(repository, catalog, this::deletePaths).trySweep(() -> false);
         if (isSwept || !catalog.dropped().isEmpty()) {
             catalog.dropped()
                     .forEach(backup -> repository.deleteObjects(repository.listContainerIds().stream()
@@ -100,6 +101,26 @@ public final class Pruner {
                 catalog.dropped().stream().map(Backup::backupId).toList(),
                 deletedChunkCount.get(),
                 needsSweep && !isSwept);
+    }
+
+    /**
+     * Deletes what interrupted backups and prunes have left, if the catalog shows any. Unlike the sweep of {@link #pruneBackups}, it waits
+     * for the backups that are in progress, and reads the catalog again every {@code pollInterval}.
+     */
+    public void sweepBesideBackups(Duration pollInterval) {
+        Catalog catalog = repository.readCatalog();
+        List<Integer> interrupted = catalog.attemptNumbers().stream()
+                .filter(attempt -> catalog.supersedesAttempts(List.of(attempt)))
+                .toList();
+        BooleanSupplier awaitNextBackup = () -> {
+            scheduler.sleep(pollInterval);
+            return true;
+        };
+        if (!interrupted.isEmpty() && new Sweeper(repository, catalog, this::deletePaths).trySweep(awaitNextBackup)) {
+            var _ = repository.updateCatalog(current -> Optional.of(current)
+                    .filter(latest -> !latest.isPromoted())
+                    .map(latest -> latest.completePrune(List.of(), interrupted, List.of())));
+        }
     }
 
     /** Returns false if an interrupted or concurrent prune has deleted a table or manifest that a diff needs. */
@@ -141,9 +162,13 @@ public final class Pruner {
                 generation,
                 isContinued ? version.listDataChunksNotIn(next).stream() : version.scanDataChunks(),
                 isNeeded);
-        repository.deleteObjects(version.getManifest().damagedKeys().stream()
-                .filter(key -> !isNeeded.test(key)
-                        && !(isContinued && next.getManifest().damagedKeys().contains(key)))
+        Set<ChunkKey> neededUnverifiedKeys = Stream.concat(previousRetained.stream(), Stream.of(next))
+                .map(StoredVersion::getManifest)
+                .filter(manifest -> manifest.generation() == generation)
+                .flatMap(manifest -> manifest.getUnverifiedKeys().stream())
+                .collect(Collectors.toSet());
+        repository.deleteObjects(version.getManifest().getUnverifiedKeys().stream()
+                .filter(key -> !isNeeded.test(key) && !neededUnverifiedKeys.contains(key))
                 .map(key -> repository.openDamagedChunks(generation).formatPath(key.format()))
                 .toList());
         deleteChunks(
@@ -157,48 +182,6 @@ public final class Pruner {
                 .map(key -> directory.formatPath(key.format()))
                 .gather(Gatherers.windowFixed(ObjectStore.MAX_DELETE_KEYS))
                 .forEach(this::deletePaths);
-    }
-
-    /**
-     * Lists the repository, and deletes what interrupted backups and prunes have left. Returns false if it had to stop, because an
-     * unreferenced chunk may be part of the next backup, or another prune has dropped a backup that it read.
-     */
-    private boolean trySweep(Catalog initial) {
-        if (!initial.areAttemptsSuperseded()) {
-            return false;
-        }
-        var references = new RetainedReferences(repository);
-        try {
-            for (Iterator<List<StoredChunk>> pages =
-                            Iterators.partition(repository.listChunks().iterator(), ObjectStore.MAX_DELETE_KEYS);
-                    pages.hasNext(); ) {
-                List<StoredChunk> page = pages.next();
-                // Only a catalog that follows the listing has registered every attempt that uploaded a listed chunk.
-                Catalog catalog = repository.readCatalog();
-                if (!catalog.areAttemptsSuperseded()) {
-                    return false;
-                }
-                deletePaths(page.stream()
-                        .filter(chunk -> !references.isNeeded(chunk, catalog))
-                        .map(StoredChunk::path)
-                        .toList());
-            }
-        } catch (CorruptObjectException failure) {
-            if (repository.readCatalog().backups().containsAll(references.listReadBackups())) {
-                throw failure;
-            }
-            return false;
-        }
-        Set<Integer> retainedAttempts =
-                initial.backups().stream().map(Backup::attemptNumber).collect(Collectors.toSet());
-        repository.deleteObjects(repository
-                .listManifests()
-                .filter(manifest ->
-                        manifest.attemptNumber() <= initial.backups().getLast().baseNumber()
-                                && !retainedAttempts.contains(manifest.attemptNumber()))
-                .map(StoredManifest::path)
-                .toList());
-        return true;
     }
 
     private void deletePaths(List<String> paths) {

@@ -6,14 +6,11 @@ import io.epochstore.backup.repository.Catalog;
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.backup.repository.Repository.StoredChunk;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /** Decides which listed chunks the retained backups need. One task uses it; methods block. */
 final class RetainedReferences {
     private final Repository repository;
-    private final Set<Backup> readBackups = new HashSet<>();
 
     /** A listing returns the chunks of one container together, so only its versions are kept. */
     private final Map<Backup, StoredVersion> versions = new HashMap<>();
@@ -30,18 +27,15 @@ final class RetainedReferences {
             containerId = chunk.key().containerId();
             versions.clear();
         }
+        versions.keySet().retainAll(catalog.backups());
         return catalog.backups().reversed().stream()
                 .map(this::loadVersion)
-                .anyMatch(version ->
-                        version.getManifest().generation() == chunk.generation() && version.isReferenced(chunk.key()));
-    }
-
-    Set<Backup> listReadBackups() {
-        return readBackups;
+                .anyMatch(version -> version.getManifest().generation() == chunk.generation()
+                        && (version.isReferenced(chunk.key())
+                                || version.getManifest().lostAndFoundKeys().contains(chunk.key())));
     }
 
     private StoredVersion loadVersion(Backup backup) {
-        readBackups.add(backup);
         return versions.computeIfAbsent(backup, _ -> StoredVersion.read(repository, backup, containerId));
     }
 }

@@ -99,6 +99,7 @@ public final class BackupSimulation {
         tasks.add(repeatAction(3000, () -> tryBackup(source)));
         tasks.add(repeatAction(choices.drawMagnitude(3000, 100_000), () -> tryBackup(source)));
         IntStream.range(0, 2).forEach(_ -> tasks.add(repeatAction(10_000, this::tryPrune)));
+        tasks.add(repeatAction(5000, this::trySweep));
         site.sleep(FAULT_DURATION.dividedBy(2));
         if (choices.drawOneIn(3)) {
             source.addBuckets(BucketRecord.Role.CHUNK, List.of("added"));
@@ -186,6 +187,24 @@ public final class BackupSimulation {
                     "prune",
                     host -> new Pruner(host.openRepository())
                             .pruneBackups(selectObsolete, choices.drawElement(List.of(Pruner.Sweep.values()))));
+        } catch (CorruptObjectException failure) {
+            throw new AssertionError("BackupsAreComplete: " + failure.getMessage(), failure);
+        }
+    }
+
+    /** The sweep waits for a later backup, so it is killed when the phase ends. */
+    private void trySweep() {
+        try {
+            tryCommand("prune", host -> {
+                var _ = scheduler.forkAction("end-sweep", () -> {
+                    while (running && !host.process().isKilled()) {
+                        site.sleep(Duration.ofSeconds(1));
+                    }
+                    host.process().kill();
+                });
+                new Pruner(host.openRepository()).sweepBesideBackups(Duration.ofSeconds(1));
+                return true;
+            });
         } catch (CorruptObjectException failure) {
             throw new AssertionError("BackupsAreComplete: " + failure.getMessage(), failure);
         }

@@ -87,6 +87,18 @@ class BackupTest {
                                     Pruner.Sweep.IF_NEEDED));
         }
 
+        Follower createFollower(TestSite.Host host) {
+            Repository repository = host.openRepository();
+            return new Follower(
+                    repository,
+                    new BackupCreator(
+                            repository,
+                            cluster.connect(host),
+                            TestSite.SMALL_PARTS,
+                            PinSettings.ofTimeout(PIN_TIMEOUT),
+                            new Progress()));
+        }
+
         byte[] findSegmentChunk(String bucketName) {
             return site.getObjects(bucketName).entrySet().stream()
                     .filter(object -> object.getKey().contains("/segment/"))
@@ -414,15 +426,7 @@ class BackupTest {
             CompletableFuture<Void> following = host.getEnvironment()
                     .scheduler()
                     .forkAction("follow", () -> {
-                        Repository repository = host.openRepository();
-                        follower.complete(new Follower(
-                                repository,
-                                new BackupCreator(
-                                        repository,
-                                        fixture.cluster.connect(host),
-                                        TestSite.SMALL_PARTS,
-                                        PinSettings.ofTimeout(PIN_TIMEOUT),
-                                        new Progress())));
+                        follower.complete(fixture.createFollower(host));
                         follower.resultNow().followCluster(Duration.ofSeconds(20), _ -> {});
                     });
             fixture.site.environment.scheduler().await(follower);
@@ -453,6 +457,42 @@ class BackupTest {
             assertThat(following).isCompleted();
             assertThatThrownBy(fixture.cluster::createBackup).hasMessageContaining("has been promoted");
             assertThatThrownBy(() -> fixture.pruneBackups(1L)).hasMessageContaining("has been promoted");
+        });
+    }
+
+    @Test
+    void followerSweepsTheUploadsOfAnInterruptedBackup() {
+        runScenario(fixture -> {
+            fixture.appendChunks(10);
+            fixture.interruptBackup(5);
+            fixture.segment.truncateTo(fixture.segment.getLength());
+            fixture.cluster.callOwner(CONTAINER_ID, Container::collectNow);
+            Set<String> uploadedPaths = fixture.site.findLeakedObjects();
+            // Each listing finds uploads of a backup in progress.
+            fixture.site.store.setFaultInjector(request -> request.clientName().startsWith("follower")
+                            && (request.operation() == Operation.LIST
+                                    || (request.operation() == Operation.CREATE
+                                            && request.key().contains("/manifests/")))
+                    ? new StoreFault.Delay(Duration.ofSeconds(2))
+                    : new StoreFault.None());
+            TestSite.Host host = fixture.site.startHost("follower");
+            var _ = host.getEnvironment()
+                    .scheduler()
+                    .forkAction(
+                            "follow", () -> fixture.createFollower(host).followCluster(Duration.ofSeconds(1), _ -> {}));
+
+            for (int index = 0; index < 30; index++) {
+                fixture.segment.appendBytes(1000);
+                fixture.site.sleep(Duration.ofSeconds(2));
+                assertThat(fixture.site.verifyBackups()).isEmpty();
+            }
+
+            assertThat(fixture.site.getObjects(TestSite.REPOSITORY).keySet())
+                    .doesNotContainAnyElementsOf(uploadedPaths.stream()
+                            .map(path -> TestSite.REPOSITORY + "/" + path)
+                            .toList());
+            assertThat(fixture.site.snapshotRepository().readCatalog().attemptNumbers())
+                    .doesNotContain(1);
         });
     }
 

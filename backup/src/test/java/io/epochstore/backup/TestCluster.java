@@ -21,6 +21,8 @@ import io.epochstore.core.container.ContainerRuntime;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.Checksums;
 import io.epochstore.core.format.layout.ClusterRecord;
+import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.core.maintenance.compaction.CompactionSettings;
@@ -28,6 +30,10 @@ import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.tools.fsck.Fsck;
 import io.epochstore.core.tools.fsck.FsckOptions;
 import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.core.tools.repair.Repair;
+import io.epochstore.core.tools.repair.RepairOptions;
+import io.epochstore.core.tools.repair.RepairReport;
+import io.epochstore.core.tools.repair.UnresolvedItems;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
 import io.epochstore.core.write.checkpoint.InlineSettings;
 import io.epochstore.objectstore.ObjectStore;
@@ -37,6 +43,9 @@ import io.epochstore.runtime.SerialExecutor;
 import io.epochstore.simulator.RandomChoices;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -297,12 +306,42 @@ final class TestCluster {
 
     FsckReport runFsck() {
         return site.runCommand("operator", host -> {
-            MonitoredBuckets buckets = openBuckets(host);
-            buckets.loadRecord();
-            var _ = buckets.findUnusableBuckets(Duration.ofSeconds(10));
+            MonitoredBuckets buckets = connectBuckets(host);
             return new Fsck(buckets.openRetryingStore(), buckets, cluster, host.getEnvironment(), FsckOptions.FULL)
                     .run();
         });
+    }
+
+    List<RepairReport> runRepair(RepairOptions options) {
+        return site.runCommand("operator", host -> {
+            MonitoredBuckets buckets = connectBuckets(host);
+            List<RepairReport> reports = new ArrayList<>();
+            new Repair(buckets.openRetryingStore(), buckets, cluster, host.getEnvironment(), options, _ -> 0)
+                    .repairContainers(listContainerIds(), reports::add);
+            return reports;
+        });
+    }
+
+    byte[] exportEntry(int containerId, FsckReport.LostAndFoundEntry entry) {
+        return site.runCommand("operator", host -> {
+            MonitoredBuckets buckets = connectBuckets(host);
+            var output = new ByteArrayOutputStream();
+            var store = new ContainerStore(
+                    buckets.openRetryingStore(), buckets, cluster.clusterId(), containerId, Rereader.NONE);
+            try {
+                UnresolvedItems.exportEntry(store, host.getEnvironment(), entry, output);
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+            return output.toByteArray();
+        });
+    }
+
+    private MonitoredBuckets connectBuckets(Host host) {
+        MonitoredBuckets buckets = openBuckets(host);
+        buckets.loadRecord();
+        var _ = buckets.findUnusableBuckets(Duration.ofSeconds(10));
+        return buckets;
     }
 
     void killOwners() {

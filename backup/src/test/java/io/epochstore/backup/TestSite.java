@@ -142,6 +142,11 @@ final class TestSite {
                 ChunkDirectory directory =
                         repository.openChunks(version.getManifest().generation());
                 paths.remove(Repository.formatManifestKey(backup.attemptNumber(), containerId));
+                version.getManifest()
+                        .lostAndFoundKeys()
+                        .forEach(key -> paths.remove(repository
+                                .openDamagedChunks(version.getManifest().generation())
+                                .formatPath(key.format())));
                 version.scanChunks()
                         .forEach(chunk ->
                                 paths.remove(directory.formatPath(chunk.key().format())));

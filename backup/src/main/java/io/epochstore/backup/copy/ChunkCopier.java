@@ -130,6 +130,29 @@ public final class ChunkCopier {
         }
     }
 
+    /** Copies {@code key} to {@code targetKey}, and as it is if it stays corrupt. Returns false if neither store has it. */
+    public boolean copyUnlessAbsent(ChunkKey key, ObjectStore source, ObjectStore target, ChunkKey targetKey) {
+        if (target.exists(targetKey.format())) {
+            scheduler.await(target.syncObject(targetKey.format(), scheduler));
+            return true;
+        }
+        try (LoadedChunk chunk = loadEvenIfCorrupt(key, source)) {
+            target.create(targetKey.format(), chunk.bytes());
+            progress.addTransferred(chunk.bytes().readableBytes());
+            return true;
+        } catch (CorruptObjectException _) {
+            return false;
+        }
+    }
+
+    private LoadedChunk loadEvenIfCorrupt(ChunkKey key, ObjectStore source) {
+        try {
+            return loadVerified(key, source);
+        } catch (CorruptObjectException _) {
+            return rereader.rereadOnFailure(() -> loadChunk(key, source));
+        }
+    }
+
     /** Throws {@link CorruptObjectException} if {@code key} stays absent or corrupt in {@code source}. */
     public void verifyChunk(ChunkKey key, ObjectStore source) {
         try (LoadedChunk chunk = loadVerified(key, source)) {

@@ -3,6 +3,7 @@ package io.epochstore.backup.copy;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Manifest;
 import io.epochstore.backup.repository.Repository;
@@ -21,6 +22,7 @@ import io.epochstore.core.format.table.TableChunkDecoder;
 import io.epochstore.core.format.table.TableView;
 import io.epochstore.objectstore.ByteRange;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +103,16 @@ public final class StoredVersion {
                 scanExtents(0, 0)
                         .flatMap(extent -> ChunkReference.of(extent).stream())
                         .iterator()));
+    }
+
+    /** Returns the chunks that lost+found lists, each with the size of its listed bytes. */
+    public List<ChunkReference> listLostAndFoundChunks() {
+        Map<ChunkKey, Long> sizesByKey = new LinkedHashMap<>();
+        rows.scanLostAndFound()
+                .forEach(row -> sizesByKey.merge(row.key(), row.endOffset() - row.startOffset(), Long::sum));
+        return sizesByKey.entrySet().stream()
+                .map(entry -> new ChunkReference(entry.getKey(), Ints.saturatedCast(entry.getValue())))
+                .toList();
     }
 
     public Stream<ChunkReference> scanPacks() {

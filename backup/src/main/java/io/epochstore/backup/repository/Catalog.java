@@ -40,11 +40,11 @@ public record Catalog(
         return backups.isEmpty() ? Optional.empty() : Optional.of(backups.getLast());
     }
 
-    /** Returns whether every attempt that has uploaded an object pinned its versions no later than the latest backup did. After a promotion, the cluster uploads too. */
-    public boolean areAttemptsSuperseded() {
+    /** Returns whether each of {@code attempts} pinned its versions no later than the latest backup did. After a promotion, the cluster uploads too. */
+    public boolean supersedesAttempts(List<Integer> attempts) {
         return !backups.isEmpty()
                 && !isPromoted()
-                && attemptNumbers.stream()
+                && attempts.stream()
                         .allMatch(attempt -> attempt <= backups.getLast().baseNumber());
     }
 

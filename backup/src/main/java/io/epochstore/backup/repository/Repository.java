@@ -242,7 +242,7 @@ public final class Repository {
         return openDirectory(CHUNK_PREFIX + "G" + generation + "/");
     }
 
-    /** Returns the chunks of {@code generation} that failed verification in the source, as they were there. */
+    /** Returns the chunks of {@code generation} that failed verification in the source or are in its lost+found, as they were there. */
     public ChunkDirectory openDamagedChunks(int generation) {
         return openDirectory(CHUNK_PREFIX + "G" + generation + "/damaged/");
     }

@@ -41,13 +41,24 @@ class RepositoryFormatTest {
         var table =
                 new TableChunkDescriptor(new TableKey(CONTAINER_ID, 3, 4), 1, 100, 20, new byte[] {1}, new byte[] {10});
         var manifest = new Manifest(
-                CONTAINER_ID, 2, 1, new PinnedVersion(3, 9, List.of(table)), List.of(new PackKey(CONTAINER_ID, 3, 6)));
+                CONTAINER_ID,
+                2,
+                1,
+                new PinnedVersion(3, 9, List.of(table)),
+                List.of(new PackKey(CONTAINER_ID, 3, 6)),
+                List.of());
 
         verifyBody(
                 manifest,
                 manifest::writeTo,
                 reader -> Manifest.readFrom(reader, CONTAINER_ID),
                 "02 01 03 09 01 060304 01 64 14 0101 010a 01 050306");
+        Manifest repaired = manifest.withKeys(List.of(), manifest.damagedKeys());
+        verifyBody(
+                repaired,
+                repaired::writeTo,
+                reader -> Manifest.readFrom(reader, CONTAINER_ID),
+                "02 01 03 09 01 060304 01 64 14 0101 010a 00 01 04 01 050306");
     }
 
     @Test
@@ -57,8 +68,7 @@ class RepositoryFormatTest {
             Repository repository = Repository.openOrCreate(
                     bucket, new ClusterRecord(new UUID(1, 2), 8, List.of("bucket")), environment, () -> {});
             var _ = repository.updateCatalog(catalog -> Optional.of(catalog.addAttempt()));
-            repository.createManifest(
-                    1, new Manifest(CONTAINER_ID, 2, 1, new PinnedVersion(3, 9, List.of()), List.of()));
+            repository.createManifest(1, new Manifest(CONTAINER_ID, 2, 1, new PinnedVersion(3, 9, List.of())));
             repository.openChunks(2).create("c7/E3/pack/O6", Unpooled.wrappedBuffer(new byte[1]));
             repository.openDamagedChunks(2).create("c7/E3/pack/O7.b4", Unpooled.wrappedBuffer(new byte[1]));
 

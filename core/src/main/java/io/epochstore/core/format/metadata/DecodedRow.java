@@ -47,6 +47,7 @@ public record DecodedRow(
             case SEGMENTS -> codec.decodeSegment(row);
             case HISTORIES -> HistoryRow.decode(codec, row);
             case FORK_LENGTHS -> ForkRow.decode(codec, row);
+            case CONTINUED_VERSIONS -> ContinuedVersionRow.decode(codec, row);
             case SEGMENT_PROGRESS -> codec.decodeProgress(row);
             case WRITERS -> codec.decodeWriter(row);
             case ATTRIBUTES -> AttributeTables.decodeAttribute(codec, row);

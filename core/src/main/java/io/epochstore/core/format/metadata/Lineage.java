@@ -109,6 +109,23 @@ public final class Lineage {
                                 && epoch <= histories.get(index).row.parentEpoch());
     }
 
+    /**
+     * Returns whether only repairs with a {@link ContinuedVersionRow} separate the current history from {@code version} of the earlier
+     * history {@code historyEpoch}. Blocks.
+     */
+    public boolean continuesVersion(long historyEpoch, PinnedVersion version, MetadataView tables) {
+        for (int index = histories.size() - 1; index > 0; index--) {
+            long parentFirstEpoch = histories.get(index - 1).row.firstEpoch();
+            Optional<ContinuedVersionRow> continued = tables.getContinuedVersion(
+                            histories.get(index).row.firstEpoch())
+                    .filter(row -> Format.isSameHistory(parentFirstEpoch, row.epoch()));
+            if (continued.isEmpty() || parentFirstEpoch == historyEpoch) {
+                return continued.filter(row -> row.isAtOrAfter(version)).isPresent();
+            }
+        }
+        return false;
+    }
+
     /** Returns the row of a history that follows the current one. */
     public HistoryRow createSuccessor(
             long firstEpoch,

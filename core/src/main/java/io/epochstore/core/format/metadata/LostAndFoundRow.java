@@ -33,6 +33,10 @@ public record LostAndFoundRow(
 
     private static final List<Reason> REASONS = List.of(Reason.values());
 
+    public LostAndFoundRow withKey(ChunkKey newKey) {
+        return new LostAndFoundRow(segmentId, startOffset, endOffset, newKey, reason, name, segmentStartOffset);
+    }
+
     Row encode() {
         var rowKey = new BinaryWriter().writeRawBytes(Table.LOST_AND_FOUND.encodeKey(segmentId, startOffset));
         key.writeTo(rowKey);

@@ -52,6 +52,10 @@ public final class MetadataBatch extends MetadataView {
         changes.put(history.encode());
     }
 
+    public void putContinuedVersion(ContinuedVersionRow continued) {
+        changes.put(continued.encode());
+    }
+
     public void putFork(ForkRow fork) {
         changes.put(fork.encode());
     }
@@ -296,6 +300,10 @@ public final class MetadataBatch extends MetadataView {
 
     public void putLostAndFound(LostAndFoundRow row) {
         changes.put(row.encode());
+    }
+
+    public void deleteLostAndFound(LostAndFoundRow row) {
+        changes.delete(row.encode().getKey());
     }
 
     public void deleteQuarantine(ChunkKey key) {

@@ -123,6 +123,11 @@ public sealed class MetadataView permits MetadataBatch {
         return scanTable(Table.HISTORIES).map(row -> HistoryRow.decode(codec, row));
     }
 
+    Optional<ContinuedVersionRow> getContinuedVersion(long firstEpoch) {
+        return rows.get(Table.CONTINUED_VERSIONS.encodeKey(firstEpoch))
+                .map(row -> ContinuedVersionRow.decode(codec, row));
+    }
+
     LongStream scanForkedSegmentIds(long firstEpoch) {
         return rows.scan(Table.FORK_LENGTHS.encodeKey(firstEpoch), Table.FORK_LENGTHS.getEnd(firstEpoch))
                 .mapToLong(row -> codec.decodeKeyField(row.getKey(), 1));

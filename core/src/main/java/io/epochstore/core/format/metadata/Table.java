@@ -28,6 +28,8 @@ public enum Table {
     HISTORIES(18),
     /** The length of each segment whose id a history has renewed, by that history's first epoch. */
     FORK_LENGTHS(19),
+    /** The version of its parent that a repair's history continues, by that history's first epoch. */
+    CONTINUED_VERSIONS(45),
     RETENTION_QUEUE(14),
 
     /** An index of the retention queue by segment, without the entries that are due immediately. */

@@ -41,6 +41,7 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
     private final Map<PackKey, List<PackRow.LiveExtent>> liveExtentsByPack = new LinkedHashMap<>();
     private @Nullable SegmentCover cover;
     private long recoveredBytes;
+    private boolean revivesChunks;
     private long maxSegmentId;
 
     ExtentRebuilder(
@@ -70,6 +71,11 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
     /** Returns how many of the bytes so far an earlier repair has lacked. */
     long getRecoveredBytes() {
         return recoveredBytes;
+    }
+
+    /** Returns whether a row so far may reference a chunk that the proved journal version does not. */
+    boolean revivesChunks() {
+        return revivesChunks;
     }
 
     /** Returns the highest id that any object has shown so far. */
@@ -113,6 +119,11 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
         if (newLoss) {
             LostRanges.appendExtent(losses, extent);
         }
+    }
+
+    @Override
+    public void addInexactReference(ChunkKey key) {
+        revivesChunks = revivesChunks || !resolver.isReferencedByProvedVersion(key);
     }
 
     @Override

@@ -32,6 +32,14 @@ final class LostAndFound {
         return storedRows.containsKey(segmentId);
     }
 
+    /** Returns whether a row of an earlier repair proves that {@code segmentId} had the bytes of {@code source}, up to its end. */
+    boolean hasProvedOffsets(long segmentId, ByteSource source) {
+        return storedRows.get(segmentId).stream()
+                .anyMatch(row -> row.reason() == LostAndFoundRow.Reason.NO_SEGMENT
+                        && identifyChunk(row.key()).equals(identifyChunk(source.getKey()))
+                        && row.endOffset() >= source.endOffset());
+    }
+
     Collection<LostAndFoundRow> getStoredRows() {
         return storedRows.values();
     }

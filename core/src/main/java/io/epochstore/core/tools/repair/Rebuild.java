@@ -16,6 +16,7 @@ import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.log.SegmentOperations;
+import io.epochstore.core.format.metadata.ContinuedVersionRow;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.Lineage;
@@ -154,6 +155,12 @@ final class Rebuild {
         rows.writeRows(extents.getMaxSegmentId(), countLostEpochs());
         writePacks(extents.getLiveExtentsByPack());
         lostAndFound.listRows().forEach(output::putLostAndFound);
+        if (!extents.revivesChunks() && lostAndFound.listNewRows().isEmpty() && !survey.isImport()) {
+            output.putContinuedVersion(new ContinuedVersionRow(
+                    writer.getEpoch(),
+                    lastWrittenEpoch,
+                    survey.journal().getVersion().offset()));
+        }
         if (decider.isReleased()) {
             RepairPins.releasePins(context, output);
         } else {

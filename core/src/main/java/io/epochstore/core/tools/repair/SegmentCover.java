@@ -42,6 +42,9 @@ final class SegmentCover {
         /** Takes the next extent. {@code newLoss} is true if it is lost and no earlier repair has reported that. */
         void addExtent(ExtentRow extent, boolean newLoss);
 
+        /** Notes that the next extent references {@code key}, although no exact row does. */
+        void addInexactReference(ChunkKey key);
+
         /** Counts bytes that replace a loss which an earlier repair has reported. */
         void countRecoveredBytes(long byteCount);
     }
@@ -163,6 +166,9 @@ final class SegmentCover {
 
     private void addReference(ByteSource source, ChunkExtent extent) {
         finishCopy();
+        if (source.role() != Role.REFERENCED) {
+            output.addInexactReference(extent.chunk());
+        }
         TimeIndex times = source.timeIndex()
                 .filter(stored -> stored.samples().getFirst().timeMillis() >= lastTimeMillis)
                 .orElseGet(() -> estimateTimes(extent.startOffset(), extent.getEndOffset()));

@@ -88,6 +88,13 @@ final class SourceResolver {
                         ByteSource.of(new StoredRange.Checkpointed(extent), classifyExtent(extent), Optional.empty()))
                 .forEach(source -> sources.addAll(splitAtProvedLimit(page.segmentId(), source)));
         page.sections().forEach(section -> sources.addAll(resolveSection(section)));
+        if (rows.isUnchecked(page.segmentId())) {
+            // A restored store lacks the epoch records from which an earlier repair has proved these offsets.
+            sources.replaceAll(
+                    source -> source.role() == Role.UNPROVED && rows.hasProvedOffsets(page.segmentId(), source)
+                            ? source.withRole(Role.SPARE)
+                            : source);
+        }
         sources.removeIf(source -> source.endOffset() <= startOffset
                 && survey.ancestry().contains(source.getKey().epoch()));
         Predicate<ByteSource> isSuspect =
@@ -112,6 +119,10 @@ final class SourceResolver {
                 source ->
                         source.role() == Role.SPARE && gaps.intersects(source.getOffsets()) && !isSuspect.test(source));
         return assumesOneHistory ? rejectContradictions(verified, rowExtents) : verified;
+    }
+
+    boolean isReferencedByProvedVersion(ChunkKey key) {
+        return tables.isReferencedByProvedVersion(key);
     }
 
     /** Returns the extents of a chunk that no row is known to reference. A corrupt footer is damage if its row may be lost. */

@@ -15,8 +15,15 @@ import java.util.function.Predicate;
  * What the store holds of a container whose owners are fenced. Immutable.
  *
  * @param fencedByMillis a time after the last fence, which bounds every commit that no later chunk proves
+ * @param isImport whether another tool has copied the store
  */
-record Survey(Inventory inventory, Ancestry ancestry, SurvivingJournal journal, SurvivingLog log, long fencedByMillis) {
+record Survey(
+        Inventory inventory,
+        Ancestry ancestry,
+        SurvivingJournal journal,
+        SurvivingLog log,
+        long fencedByMillis,
+        boolean isImport) {
     /**
      * Seals the epochs that may have an owner, and reads their journals and logs. Blocks.
      *
@@ -48,7 +55,8 @@ record Survey(Inventory inventory, Ancestry ancestry, SurvivingJournal journal, 
                 ancestry,
                 journal,
                 log,
-                journal.getEpochs().equals(Set.of(endedEpoch)) ? startMillis : readTimeMillis(context));
+                journal.getEpochs().equals(Set.of(endedEpoch)) ? startMillis : readTimeMillis(context),
+                isImport);
     }
 
     private static long readTimeMillis(RepairContext context) {

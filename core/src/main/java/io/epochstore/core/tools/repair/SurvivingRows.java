@@ -149,6 +149,11 @@ final class SurvivingRows {
                         .isEmpty();
     }
 
+    /** Returns whether an earlier repair has listed {@code source} in lost+found with proved offsets. Thread-safe. */
+    boolean hasProvedOffsets(long segmentId, ByteSource source) {
+        return lostAndFound.hasProvedOffsets(segmentId, source);
+    }
+
     /** Returns whether neither the tables nor the log, nor a known loss in them, account for the creation of {@code segmentId}. */
     boolean isUnallocated(long segmentId) {
         return segmentId / Format.MAX_CONTAINERS >= nextSerial

@@ -13,11 +13,16 @@ import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.LogPositions;
+import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.PinnedVersion;
 import io.epochstore.core.format.metadata.RowCodec;
 import io.epochstore.core.format.metadata.Table;
+import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.format.table.Row;
 import io.epochstore.core.format.table.SalvagedChunk;
 import io.epochstore.core.format.table.SalvagedChunk.KeyRange;
+import io.epochstore.core.format.table.TableSettings;
+import io.epochstore.core.format.table.TableStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,6 +54,8 @@ import org.jspecify.annotations.Nullable;
 final class SurvivingTables {
     /** The age of a chunk that is not listed, and of an absent row. */
     private static final int OLDEST = Integer.MAX_VALUE;
+
+    private static final long BLOCK_CACHE_BYTES = 4 << 20;
 
     /** What the proved journal version says about a chunk. */
     enum Status {
@@ -118,6 +125,8 @@ final class SurvivingTables {
 
     private final RepairContext context;
     private final boolean outdated;
+    private final PinnedVersion provedVersion;
+    private final MetadataView provedRows;
     private final List<Source> sources = new ArrayList<>();
     private final List<LostRange> lostRanges = new ArrayList<>();
 
@@ -130,6 +139,15 @@ final class SurvivingTables {
         this.context = context;
         this.outdated = outdated;
         JournalState version = journal.getVersion();
+        provedVersion = PinnedVersion.of(version);
+        provedRows = new MetadataView(
+                context.getContainerId(),
+                new TableStore(
+                                context.getStore(),
+                                context.getEnvironment().scheduler(),
+                                new BlockCache(BLOCK_CACHE_BYTES),
+                                TableSettings.DEFAULT)
+                        .openView(version.tables()));
         Map<TableKey, Candidate> candidates = new LinkedHashMap<>();
         for (TableChunkDescriptor table : version.tables()) {
             int age = table.level() == 0 ? -candidates.size() : table.level();
@@ -164,6 +182,13 @@ final class SurvivingTables {
     /** Returns whether no lost object can have replaced {@code entry}. */
     boolean isExact(Entry entry) {
         return !outdated && entry.lossCause().isEmpty();
+    }
+
+    /** Returns false unless the listed chunks are intact, and a row of theirs references {@code key}. */
+    boolean isReferencedByProvedVersion(ChunkKey key) {
+        return lostRanges.isEmpty()
+                && context.readUnlessDamaged(() -> provedVersion.isReferenced(key, provedRows))
+                        .orElse(false);
     }
 
     /** Returns whether any chunk, listed or not, has checkpointed the log beyond slot {@code logOffset} of {@code epoch}. */

@@ -1,0 +1,218 @@
+package io.epochstore.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.epochstore.backup.copy.Progress;
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.format.layout.BucketRecord;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.core.tools.repair.Decision;
+import io.epochstore.core.tools.repair.RepairOptions;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backups of a cluster in which a repair has started a new history of container 0. */
+class RepairedBackupTest {
+    @ParameterizedTest
+    @CsvSource({"0, /segment/", "1, /segment/", "2, /log/", "3, /log/"})
+    void replicaIsContinuedAndPromotedAfterTheRepairOfOneContainer(long seed, String damagedKeyPart) {
+        TestSite.runScenario(seed, site -> {
+            TestCluster cluster = TestCluster.format(site, 2, 1);
+            var intact = new RecordedSegment(site, cluster, 0, "intact");
+            var other = new RecordedSegment(site, cluster, 1, "other");
+            appendChunks(cluster, intact, 5);
+            other.appendBytes(100);
+            cluster.createBackup();
+            var damaged = new RecordedSegment(site, cluster, 0, "damaged");
+            if (damagedKeyPart.equals("/segment/")) {
+                appendChunks(cluster, damaged, 1);
+            } else {
+                damaged.appendBytes(10);
+            }
+            cluster.killOwners();
+            site.sleep(Duration.ofSeconds(1));
+            Map<String, byte[]> objects = site.getObjects("source0/c0");
+            objects.get(findLatestKey(objects, damagedKeyPart))[9] ^= 1;
+
+            assertThat(cluster.runRepair(RepairOptions.DEFAULT)).isNotEmpty();
+            commitDecision(cluster, new Decision.Resolve(_ -> true, Decision.Action.SEAL, false));
+            commitDecision(cluster, new Decision.Release(/* discardsLostAndFound= */ true));
+            Backup backup = cluster.createBackup();
+            pruneEarlierBackups(site, Pruner.Sweep.NEVER);
+
+            assertThat(site.snapshotRepository().readManifest(backup, 0).generation())
+                    .isZero();
+            assertThat(site.verifyBackups()).isEmpty();
+            assertThat(site.findLeakedObjects()).isEmpty();
+            var promoted =
+                    new TestCluster(site, site.runCommand("promote", host -> host.promoteBackup(backup, List.of())));
+            intact.verifyRestored(promoted, backup);
+            other.verifyRestored(promoted, backup);
+        });
+    }
+
+    /** The repair undoes a truncation, whose chunks a prune then deletes. The pin of an interrupted backup has kept them in the store. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void repairThatReferencesDroppedChunksAgainStartsAGeneration(long seed) {
+        TestSite.runScenario(seed, site -> {
+            TestCluster cluster = TestCluster.format(site, 1, 1);
+            var segment = new RecordedSegment(site, cluster, 0, "truck");
+            appendChunks(cluster, segment, 3);
+            cluster.createBackup();
+            cluster.callOwner(0, owner -> owner.getPins().createPin(7, Duration.ofHours(1), "interrupted"));
+            Map<String, byte[]> earlierTables = new TreeMap<>(site.getObjects("source0"));
+            earlierTables.keySet().removeIf(key -> !key.contains("/table/"));
+            segment.truncateTo(segment.getLength());
+            cluster.callOwner(0, Container::collectNow);
+            cluster.createBackup();
+            removeObjects(site, cluster, key -> key.contains("/table/") && !earlierTables.containsKey(key));
+            cluster.runRepair(RepairOptions.DEFAULT);
+            cluster.runRepair(RepairOptions.DEFAULT.withDecision(new Decision.Adopt(_ -> true)));
+
+            Backup backup = cluster.createBackup();
+            pruneEarlierBackups(site, Pruner.Sweep.NEVER);
+
+            assertThat(cluster.<SegmentInfo>callOwner(0, owner -> owner.getSegmentInfo("truck"))
+                            .startOffset())
+                    .isZero();
+            assertThat(site.verifyBackups()).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "2, true", "3, true"})
+    void restoredClusterAdoptsItsLostAndFound(long seed, boolean promotes) {
+        TestSite.runScenario(seed, site -> {
+            TestCluster cluster = TestCluster.format(site, 1, 1);
+            var segment = new RecordedSegment(site, cluster, 0, "truck");
+            appendChunks(cluster, segment, 3);
+            removeObjects(site, cluster, key -> key.contains("/table/"));
+            cluster.runRepair(RepairOptions.DEFAULT);
+            List<FsckReport.LostAndFoundEntry> entries = cluster.runFsck().lostAndFound();
+            assertThat(entries).isNotEmpty();
+            cluster.createBackup();
+            Backup backup = cluster.createBackup();
+            pruneEarlierBackups(site, Pruner.Sweep.ALWAYS);
+            assertThat(site.verifyBackups()).isEmpty();
+
+            TestCluster restored = promotes
+                    ? new TestCluster(site, site.runCommand("promote", host -> host.promoteBackup(backup, List.of())))
+                    : restoreBackup(site, backup);
+
+            restored.callOwner(0, owner -> owner.auditNow(0));
+            restored.callOwner(0, Container::collectNow);
+            assertThat(restored.runFsck().lostAndFound()).isEqualTo(entries);
+            commitDecision(restored, new Decision.Adopt(_ -> true));
+            String name = restored.callOwner(0, owner -> owner.listSegments("", "", 1))
+                    .getFirst()
+                    .name();
+            segment.verifyRestored(restored, backup, name);
+            assertThat(restored.runFsck().problems()).isEmpty();
+        });
+    }
+
+    /** The entry names a checkpointed log chunk, mostly in a log bucket that the restored cluster lacks. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void restoredClusterExportsALogChunkOfItsLostAndFound(long seed) {
+        TestSite.runScenario(seed, site -> {
+            TestCluster cluster = TestCluster.format(site, 1, 1);
+            cluster.addBuckets(BucketRecord.Role.LOG, List.of("log"));
+            cluster.killOwners();
+            Map<String, byte[]> logChunks = new TreeMap<>();
+            site.store.addObserver(_ -> logChunks.putAll(
+                    Maps.filterKeys(site.store.getBackingStore().getObjects(), key -> key.contains("/log/"))));
+            new RecordedSegment(site, cluster, 0, "truck").appendBytes(100);
+            cluster.callOwner(0, Container::collectNow);
+            removeObjects(site, cluster, key -> key.contains("/table/"));
+            site.store.getBackingStore().getObjects().putAll(logChunks);
+            cluster.runRepair(RepairOptions.DEFAULT);
+            List<FsckReport.LostAndFoundEntry> entries = cluster.runFsck().lostAndFound();
+            assertThat(entries).anyMatch(entry -> ChunkKey.parse(entry.key()).orElseThrow() instanceof LogKey);
+
+            TestCluster restored = restoreBackup(site, cluster.createBackup());
+
+            assertThat(Lists.transform(restored.runFsck().lostAndFound(), entry -> restored.exportEntry(0, entry)))
+                    .containsExactlyElementsOf(Lists.transform(entries, entry -> cluster.exportEntry(0, entry)));
+            commitDecision(restored, new Decision.Release(/* discardsLostAndFound= */ true));
+            restored.callOwner(0, owner -> owner.auditNow(0));
+            restored.callOwner(0, Container::collectNow);
+            assertThat(restored.runFsck().problems()).isEmpty();
+
+            commitDecision(cluster, new Decision.Release(/* discardsLostAndFound= */ true));
+            cluster.createBackup();
+            pruneEarlierBackups(site, Pruner.Sweep.NEVER);
+            assertThat(site.findLeakedObjects()).isEmpty();
+        });
+    }
+
+    private static void appendChunks(TestCluster cluster, RecordedSegment segment, int chunkCount) {
+        for (int index = 0; index < chunkCount; index++) {
+            segment.appendBytes(30_000);
+            cluster.callOwner(0, Container::compactNow);
+        }
+        cluster.callOwner(0, Container::collectNow);
+    }
+
+    /** Returns the key with the highest segment id or offset among those that contain {@code keyPart}. */
+    private static String findLatestKey(Map<String, byte[]> objects, String keyPart) {
+        return objects.keySet().stream()
+                .filter(key -> key.contains(keyPart))
+                .map(key -> ChunkKey.parse(key.substring(key.indexOf('/') + 1)).orElseThrow())
+                .max(Comparator.comparingLong(ChunkKey::epoch)
+                        .thenComparingLong(key ->
+                                key instanceof LogKey slot ? slot.offset() : ((SegmentChunkKey) key).segmentId()))
+                .map(key -> "source0/" + key.format())
+                .orElseThrow();
+    }
+
+    private static void removeObjects(TestSite site, TestCluster cluster, Predicate<String> isRemoved) {
+        cluster.killOwners();
+        site.sleep(Duration.ofSeconds(1));
+        site.getObjects("source0").keySet().removeIf(isRemoved);
+    }
+
+    private static void commitDecision(TestCluster cluster, Decision decision) {
+        cluster.killOwners();
+        cluster.runRepair(RepairOptions.DEFAULT.withDecision(decision));
+    }
+
+    private static void pruneEarlierBackups(TestSite site, Pruner.Sweep sweep) {
+        site.runCommand(
+                "prune",
+                host -> new Pruner(host.openRepository())
+                        .pruneBackups(backups -> backups.subList(0, backups.size() - 1), sweep));
+    }
+
+    private static TestCluster restoreBackup(TestSite site, Backup backup) {
+        site.runCommand(
+                "restore",
+                host -> new ClusterRestore(
+                                host.openRepository(),
+                                new RestoreTarget(
+                                        List.of(host.openBucket("target")),
+                                        List.of(),
+                                        List.of(),
+                                        host::openBucket,
+                                        _ -> {}),
+                                TestSite.SMALL_PARTS,
+                                new Progress())
+                        .restoreBackup(backup));
+        return new TestCluster(site, List.of("target"));
+    }
+}
