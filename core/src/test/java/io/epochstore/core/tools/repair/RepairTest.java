@@ -432,6 +432,7 @@ class RepairTest {
 
             fixture.commitDecision(
                     new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false));
+            fixture.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false));
             cluster.sleepMillis(200_000);
 
             assertThat(fixture.getInfo())
@@ -508,12 +509,17 @@ class RepairTest {
             int blockBytes = fixture.getFirstBlockBytes();
             fixture.damageObject(fixture.getFirstChunkKey(), InjectedDamage.Kind.FLIP_FIRST_BYTE);
             assertThat(fixture.repairOnce().copiedBytes()).isEqualTo(12L * appendBytes - blockBytes);
+            fixture.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false));
 
             cluster.await(
                     fixture.owner.container().setRetention(fixture.segmentId, new RetentionPolicy(0, maxSizeBytes)));
             cluster.sleepMillis(120_000);
 
             assertThat(fixture.getInfo().startOffset() % appendBytes).isZero();
+
+            fixture.appendWithNewWriter(fixture.segmentId, "b".repeat((int) maxSizeBytes));
+            cluster.sleepMillis(120_000);
+            assertThat(fixture.getInfo().startOffset()).isEqualTo(12L * appendBytes);
         });
     }
 
