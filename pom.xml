@@ -21,6 +21,7 @@
     <module>runtime</module>
     <module>objectstore</module>
     <module>core</module>
+    <module>repair</module>
     <module>backup</module>
     <module>protocol</module>
     <module>client</module>
@@ -119,6 +120,11 @@
       <dependency>
         <groupId>io.epochstore</groupId>
         <artifactId>epochstore-backup</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstore</groupId>
+        <artifactId>epochstore-repair</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

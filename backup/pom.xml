@@ -24,6 +24,11 @@
     </dependency>
     <dependency>
       <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-repair</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
       <artifactId>epochstore-simulator</artifactId>
       <scope>test</scope>
     </dependency>

@@ -28,6 +28,10 @@
     </dependency>
     <dependency>
       <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-repair</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
       <artifactId>epochstore-kafka</artifactId>
     </dependency>
     <dependency>

@@ -65,8 +65,11 @@ Each of about 14 attempts recovered the container again, or read the whole corru
 - **Forgetting a truncation.** The start offset of a segment in lost+found came from an obsolete row that the repair did not keep, so the next repair listed truncated bytes. The entries now have it.
 - **Naming a log chunk by its copy.** A second repair that read another copy took the entry for a new one.
 
-## Not built
+## The module
 
-A module for `fsck` and `repair`. The tests and simulations of `core` use both, which Maven forbids if they depend on `core`. `ArchitectureTest` checks instead that no node depends on them.
+The tests and simulations of `core` use `fsck` and `repair`, and Maven forbids a cycle of modules even in the test scope. Moving those tests to the module `repair` would have left `core` with almost none.
+Its tests therefore compile the sources of `repair` a second time.
+
+## Not built
 
 A `--source` option that reads a second copy of the store. Putting its chunks at their keys and repeating the repair has the same effect.

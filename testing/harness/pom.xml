@@ -17,6 +17,10 @@
   <dependencies>
     <dependency>
       <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-repair</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
       <artifactId>epochstore-client</artifactId>
     </dependency>
     <dependency>

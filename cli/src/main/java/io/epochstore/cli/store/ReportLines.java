@@ -2,10 +2,10 @@ package io.epochstore.cli.store;
 
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.metadata.Suspension;
-import io.epochstore.core.tools.fsck.FsckReport;
-import io.epochstore.core.tools.fsck.Problem;
-import io.epochstore.core.tools.repair.RepairReport;
-import io.epochstore.core.tools.repair.UnresolvedItems;
+import io.epochstore.repair.RepairReport;
+import io.epochstore.repair.UnresolvedItems;
+import io.epochstore.repair.fsck.FsckReport;
+import io.epochstore.repair.fsck.Problem;
 import java.util.ArrayList;
 import java.util.List;
 

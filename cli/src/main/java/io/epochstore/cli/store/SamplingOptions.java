@@ -1,6 +1,6 @@
 package io.epochstore.cli.store;
 
-import io.epochstore.core.tools.fsck.FsckOptions;
+import io.epochstore.repair.fsck.FsckOptions;
 import picocli.CommandLine.Option;
 
 /** The options that limit how much of the store a check reads. */

@@ -3,8 +3,8 @@ package io.epochstore.cli.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import io.epochstore.core.tools.fsck.FsckCheckpoint;
-import io.epochstore.core.tools.fsck.FsckOptions;
+import io.epochstore.repair.fsck.FsckCheckpoint;
+import io.epochstore.repair.fsck.FsckOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

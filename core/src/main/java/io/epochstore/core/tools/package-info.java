@@ -1,4 +1,4 @@
-/** Reading, checking and repairing a store without a node. */
+/** Reading a store without a node. */
 @NullMarked
 package io.epochstore.core.tools;
 

@@ -7,9 +7,9 @@ import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.recovery.Takeover;
-import io.epochstore.core.tools.fsck.Fsck;
-import io.epochstore.core.tools.fsck.FsckOptions;
-import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.repair.fsck.Fsck;
+import io.epochstore.repair.fsck.FsckOptions;
+import io.epochstore.repair.fsck.FsckReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -14,7 +14,7 @@ import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.ObjectKind;
-import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.repair.fsck.Problem;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

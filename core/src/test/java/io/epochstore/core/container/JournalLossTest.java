@@ -22,7 +22,7 @@ import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.recovery.EpochRecord;
-import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.repair.fsck.Problem;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.StoreRequest.Operation;
 import java.util.Map;

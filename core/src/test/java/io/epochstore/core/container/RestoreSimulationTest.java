@@ -22,7 +22,7 @@ import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.HistoryRecords;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.simulation.SimulatedBuckets;
-import io.epochstore.core.tools.fsck.Problem;
+import io.epochstore.repair.fsck.Problem;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.Format;
-import io.epochstore.core.tools.fsck.Fsck;
-import io.epochstore.core.tools.fsck.FsckCheckpoint;
-import io.epochstore.core.tools.fsck.FsckOptions;
-import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.core.write.checkpoint.CheckpointSettings;
+import io.epochstore.repair.fsck.Fsck;
+import io.epochstore.repair.fsck.FsckCheckpoint;
+import io.epochstore.repair.fsck.FsckOptions;
+import io.epochstore.repair.fsck.FsckReport;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

@@ -4,7 +4,7 @@ import io.epochstore.core.simulation.History.DataRemained;
 import io.epochstore.core.simulation.History.OrphanSurvivedAudit;
 import io.epochstore.core.simulation.History.PermanentObjectDeleted;
 import io.epochstore.core.simulation.History.StoreChecked;
-import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.repair.fsck.FsckReport;
 import java.util.List;
 
 /** No referenced or permanent object is ever missing, and every other object is eventually deleted. */

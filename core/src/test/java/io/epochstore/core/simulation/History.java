@@ -9,7 +9,7 @@ import io.epochstore.core.api.PrefixBatch;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.tools.fsck.FsckReport;
+import io.epochstore.repair.fsck.FsckReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The boundaries between modules and packages. */
 class ArchitectureTest {
@@ -35,8 +36,7 @@ class ArchitectureTest {
             List.of("maintenance.compaction", "maintenance.gc"),
             List.of("maintenance.retention", "maintenance.audit", "tools.inspect"),
             List.of("history"),
-            List.of("container", "tools.fsck"),
-            List.of("tools.repair"));
+            List.of("container"));
 
     /** Calls that the simulator cannot control. */
     private static final Pattern NONDETERMINISTIC_CALL = Pattern.compile(String.join(
@@ -57,16 +57,17 @@ class ArchitectureTest {
     @CsvSource(delimiter = '|', textBlock = """
                     runtime     | objectstore simulator core protocol client server emulator harness cli
                     objectstore | simulator core protocol client server emulator harness cli
-                    core        | simulator backup protocol client server emulator harness cli objectstore.s3
-                    backup      | simulator protocol client server emulator harness cli objectstore.s3
+                    core        | simulator repair backup protocol client server emulator harness cli objectstore.s3
+                    repair      | simulator backup protocol client server emulator harness cli objectstore.s3
+                    backup      | simulator repair protocol client server emulator harness cli objectstore.s3
                     protocol    | runtime objectstore simulator core client server emulator harness cli
                     client      | runtime objectstore simulator core server emulator harness cli
                     emulator    | objectstore simulator core protocol client server harness cli
-                    server      | simulator backup client emulator harness cli kafka core.tools.fsck core.tools.repair
-                    kafka       | simulator backup client emulator harness cli core.tools.fsck core.tools.repair
+                    server      | simulator backup client emulator harness cli kafka repair
+                    kafka       | simulator backup client emulator harness cli repair
                     cli         | simulator harness verifier testcommands
                     harness     | simulator server verifier cli
-                    verifier    | simulator core server cli harness.load harness.trace harness.verify harness.fault
+                    verifier    | simulator repair core server cli harness.load harness.trace harness.verify harness.fault
                     """)
     void moduleAvoidsForbiddenDependencies(String module, String forbiddenPackages) {
         noClasses()
@@ -115,9 +116,10 @@ class ArchitectureTest {
         createDeterminismRule("core").check(CLASSES);
     }
 
-    @Test
-    void backupIsDeterministic() {
-        createDeterminismRule("backup").check(CLASSES);
+    @ParameterizedTest
+    @ValueSource(strings = {"backup", "repair"})
+    void toolIsDeterministic(String module) {
+        createDeterminismRule(module).check(CLASSES);
     }
 
     @Test

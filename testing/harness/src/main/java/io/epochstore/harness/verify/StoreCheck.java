@@ -1,8 +1,6 @@
 package io.epochstore.harness.verify;
 
 import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.tools.fsck.FsckOptions;
-import io.epochstore.core.tools.fsck.FsckReport;
 import io.epochstore.harness.history.History;
 import io.epochstore.harness.history.HistorySegment;
 import io.epochstore.harness.store.BenchmarkStore;
@@ -12,6 +10,8 @@ import io.epochstore.harness.trace.ViolationKind;
 import io.epochstore.harness.trace.Violations;
 import io.epochstore.harness.workload.Workload;
 import io.epochstore.objectstore.ListPage;
+import io.epochstore.repair.fsck.FsckOptions;
+import io.epochstore.repair.fsck.FsckReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,0 +1,196 @@
+package io.epochstore.repair;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.RemovalStore;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentRule;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.LogKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Deletes each object of a history whose removals are all in their grace period. A repair must keep or report every removed byte. */
+class RecoverableBytesRepairTest {
+    private static final int STEP_COUNT = 80;
+
+    @ParameterizedTest
+    @MethodSource("io.epochstore.repair.RepairSimulationTest#listSeeds")
+    void removedBytesStayRecoverable(long seed) {
+        List<String> keys = new ArrayList<>();
+        RepairCluster.runScenario(seed, cluster -> {
+            assertThat(runHistory(cluster, seed).getSegments())
+                    .anyMatch(segment -> segment.deleted || segment.startOffset > 0);
+            keys.addAll(cluster.getObjects().keySet());
+        });
+        keys.parallelStream()
+                .forEach(key -> assertThatCode(
+                                () -> RepairCluster.runScenario(seed, cluster -> repairAndCompare(cluster, seed, key)))
+                        .as("seed %s, loss of %s", seed, key)
+                        .doesNotThrowAnyException());
+    }
+
+    @Test
+    void gracePeriodOutlastsALostHoldUntilTheRelease() {
+        RepairCluster.runScenario(1, cluster -> {
+            Duration period = Duration.ofMinutes(10);
+            cluster.setGracePeriod(period);
+            var fixture = new RepairTest.Fixture(cluster);
+            fixture.appendText("aaa");
+            cluster.await(fixture.owner.container().deleteSegment(fixture.segmentId));
+            fixture.collectGarbage();
+            LogKey lostKey = cluster.recoverVersion().getLogEnd();
+            var hold = new SegmentRule.Hold(new SegmentRule.Key("case", "truck", /* isPrefix= */ true), "");
+            cluster.await(
+                    fixture.owner.container().getRules().changeRules(List.of(hold), List.of(), OptionalLong.empty()));
+            fixture.owner.process().kill();
+            assertThat(cluster.getObjects().remove(lostKey.format())).isNotNull();
+            cluster.runRepair(List.of(lostKey));
+            fixture.replaceOwner();
+            cluster.sleepMillis(2 * period.toMillis());
+
+            assertThat(cluster.await(fixture.owner.container().getRules().listRules()))
+                    .isEmpty();
+            assertThat(cluster.await(fixture.owner.container().getRemovals().readRecoverable(fixture.segmentId, 0, 3)))
+                    .asString()
+                    .isEqualTo("aaa");
+
+            fixture.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false));
+            cluster.sleepMillis(period.toMillis());
+
+            assertThat(cluster.await(fixture.owner.container().getRemovals().listRecoverable("", 0))
+                            .items())
+                    .isEmpty();
+        });
+    }
+
+    @Test
+    void segmentThatFollowsALostHoldIsNotTruncated() {
+        RepairCluster.runScenario(1, cluster -> {
+            var fixture = new RepairTest.Fixture(cluster);
+            Container first = fixture.owner.container();
+            cluster.await(first.deleteSegment(fixture.segmentId));
+            fixture.collectGarbage();
+            LogKey lostKey = cluster.recoverVersion().getLogEnd();
+            var hold = new SegmentRule.Hold(new SegmentRule.Key("case", "truck", /* isPrefix= */ true), "");
+            cluster.await(first.getRules().changeRules(List.of(hold), List.of(), OptionalLong.empty()));
+            long segmentId = cluster.await(first.createSegment("truck", new RetentionPolicy(60_000, 0), 0))
+                    .segmentId();
+            fixture.appendWithNewWriter(segmentId, "aaa");
+            fixture.owner.process().kill();
+            assertThat(cluster.getObjects().remove(lostKey.format())).isNotNull();
+            cluster.runRepair();
+            fixture.replaceOwner();
+            cluster.sleepMillis(600_000);
+
+            long startOffset = cluster.await(fixture.owner.container().getSegmentInfo(segmentId))
+                    .startOffset();
+
+            assertThat(startOffset).isZero();
+        });
+    }
+
+    /** The store keeps obsolete table chunks here, so a deleted segment's row survives only in those. */
+    @Test
+    void deletedSegmentStaysRecoverableIfOnlyAnObsoleteTableHasItsRow() {
+        RepairCluster.runScenario(1, cluster -> {
+            cluster.setGracePeriod(Duration.ofDays(1));
+            var fixture = new RepairTest.Fixture(cluster);
+            Container first = fixture.owner.container();
+            fixture.appendText("aaa");
+            cluster.await(first.deleteSegment(fixture.segmentId));
+            cluster.await(first.checkpointNow());
+            Map<String, byte[]> obsoleteTables =
+                    Map.copyOf(Maps.filterKeys(cluster.getObjects(), key -> key.contains("/table/")));
+            cluster.await(first.getRemovals().scrubObjects(1));
+            fixture.owner.process().kill();
+            assertThat(cluster.getObjects().keySet()).doesNotContainAnyElementsOf(obsoleteTables.keySet());
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+            cluster.getObjects().putAll(obsoleteTables);
+
+            cluster.runRepair();
+            fixture.replaceOwner();
+
+            assertThat(cluster.await(fixture.owner.container().getRemovals().readRecoverable(fixture.segmentId, 0, 3)))
+                    .asString()
+                    .isEqualTo("aaa");
+        });
+    }
+
+    private static RandomHistory runHistory(RepairCluster cluster, long seed) {
+        if (seed % 2 == 1) {
+            cluster.useInlineExtents();
+        }
+        cluster.setGracePeriod(Duration.ofDays(1));
+        var history = new RandomHistory(cluster);
+        history.runSteps(STEP_COUNT);
+        cluster.await(history.getContainer().collectNow());
+        history.runSteps(STEP_COUNT / 4);
+        history.stopOwner();
+        return history;
+    }
+
+    private static void repairAndCompare(RepairCluster cluster, long seed, String key) {
+        RandomHistory history = runHistory(cluster, seed);
+        InjectedDamage damage = InjectedDamage.inject(cluster, key, InjectedDamage.Kind.DELETE);
+        List<RepairReport> reports = cluster.runRepair(
+                damage.key() instanceof EpochKey || damage.metadata() ? List.of(damage.key()) : List.of());
+        Container container = cluster.startServingNode().container();
+        cluster.await(container.compactNow());
+        cluster.await(container.collectNow());
+        assertThat(cluster.runFsck().problems()).isEmpty();
+
+        RemovalStore removals = container.getRemovals();
+        Map<Long, RemovalStore.Recoverable> listed = Maps.uniqueIndex(
+                cluster.await(removals.listRecoverable("", 0)).items(), RemovalStore.Recoverable::segmentId);
+        boolean isUncertain = reports.stream()
+                .anyMatch(report -> report.segmentsMayBeMissing()
+                        || !report.suspendedSegments().isEmpty());
+        for (ModelSegment segment : history.getSegments()) {
+            RemovalStore.Recoverable stored = listed.get(segment.segmentId);
+            if (!isUncertain && (segment.startOffset > 0 || segment.deleted)) {
+                assertThat(stored)
+                        .as("recoverable part of %s", segment.name)
+                        .isNotNull()
+                        .returns(0L, RemovalStore.Recoverable::startOffset);
+            }
+            if (stored != null) {
+                segment.resolvePendingAppend(stored.length());
+                compareBytes(cluster, removals, segment, stored, reports);
+            }
+        }
+    }
+
+    private static void compareBytes(
+            RepairCluster cluster,
+            RemovalStore removals,
+            ModelSegment segment,
+            RemovalStore.Recoverable stored,
+            List<RepairReport> reports) {
+        RangeSet<Long> readable = TreeRangeSet.create(List.of(Range.closedOpen(stored.startOffset(), stored.length())));
+        reports.stream()
+                .flatMap(report -> report.lostRanges().stream())
+                .filter(range -> range.segmentId() == segment.segmentId)
+                .forEach(range -> readable.remove(Range.closedOpen(range.startOffset(), range.endOffset())));
+        for (Range<Long> range : readable.asRanges()) {
+            int offset = range.lowerEndpoint().intValue();
+            int endOffset = range.upperEndpoint().intValue();
+            assertThat(cluster.await(removals.readRecoverable(segment.segmentId, offset, endOffset - offset)))
+                    .asString(UTF_8)
+                    .isEqualTo(segment.content.substring(offset, endOffset));
+        }
+    }
+}
