@@ -19,18 +19,23 @@ import io.epochstore.core.api.PrefixStart;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.history.IdRenewal;
+import io.epochstore.simulator.StoreFault;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Subscriptions to a prefix in one container. */
 class PrefixTest {
+    /** Orders the scans of consumers by their first charge. */
+    private static final AtomicLong CHARGE_COUNT = new AtomicLong();
+
     /** Keeps a position, and describes each event by one line. */
     private static final class Consumer implements PrefixListener {
         final Map<Long, Long> offsets = new TreeMap<>();
@@ -42,6 +47,7 @@ class PrefixTest {
         boolean atEnd;
         long maxStateBytes = Long.MAX_VALUE;
         long stateBytes;
+        long scanIndex = Long.MAX_VALUE;
         private PrefixSession session;
         private long discoveryMark;
         private boolean receiving;
@@ -81,6 +87,7 @@ class PrefixTest {
 
         @Override
         public boolean tryResizeState(long totalBytes) {
+            scanIndex = Math.min(scanIndex, CHARGE_COUNT.incrementAndGet());
             stateBytes = totalBytes;
             return totalBytes <= maxStateBytes;
         }
@@ -357,6 +364,39 @@ class PrefixTest {
                 consumer.offsets.put(invalid.segmentId(), invalid.offset());
                 cluster.assertFailure(invalid.expectedCode(), consumer.connect(container).failure);
             }
+        });
+    }
+
+    /** A scan charges its state when it starts. */
+    @Test
+    void scansAreLimitedAndSharedBetweenTenants() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            createWithText(cluster, first, "t/1", "abc");
+            cluster.sleepMillis(60_000);
+            first.close();
+            var release = new CompletableFuture<Void>();
+            cluster.injectFault(request -> request.key().contains("/table/"), new StoreFault.Hold(release));
+            Container container = cluster.openContainer("b");
+            List<Consumer> heavy = IntStream.range(0, 100)
+                    .mapToObj(_ -> new Consumer(cluster, "t/").connect(container.withTenant("heavy")))
+                    .toList();
+            var cancelled = new Consumer(cluster, "t/").connect(container.withTenant("heavy"));
+            cluster.sleepMillis(500);
+            assertThat(heavy.stream().filter(consumer -> consumer.stateBytes > 0))
+                    .hasSizeBetween(1, 4);
+
+            cancelled.disconnect();
+            cluster.await(cancelled.session.whenLoaded());
+            var light = new Consumer(cluster, "t/").connect(container.withTenant("light"));
+            cluster.sleepMillis(500);
+            release.complete(null);
+
+            assertThat(heavy.getLast().receive()).containsExactly("t/1: from 0", "t/1: 0 abc");
+            assertThat(heavy)
+                    .allMatch(consumer -> consumer.session.whenLoaded().isDone() && !consumer.failure.isDone());
+            assertThat(light.scanIndex).isLessThan(heavy.get(25).scanIndex);
+            assertThat(cancelled.stateBytes).isZero();
         });
     }
 

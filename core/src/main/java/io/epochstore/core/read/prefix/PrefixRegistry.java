@@ -1,6 +1,7 @@
 package io.epochstore.core.read.prefix;
 
 import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.PrefixListener;
 import io.epochstore.core.read.range.SegmentReaders;
 import io.epochstore.core.state.epoch.EpochContext;
@@ -13,6 +14,10 @@ import java.util.Set;
 
 /** The prefix subscriptions of one epoch. Confined to the epoch's executor. */
 public final class PrefixRegistry {
+    /** A scan of cached rows does not yield, so many at once would delay every other virtual thread of the node. */
+    private static final int MAX_CONCURRENT_SCANS = 4;
+
+    final MemoryBudget scanPermits = MemoryBudget.createStandalone(MAX_CONCURRENT_SCANS);
     final EpochContext context;
     final CommittedState state;
     final OwnershipConfirmer confirmer;

@@ -35,6 +35,7 @@ public final class PrefixSubscription {
     private final String tenant;
     private final CommitQueue commits = new CommitQueue();
     private final OneShotTimer chargeTimer;
+    private CompletableFuture<Void> scanPermit = new CompletableFuture<>();
     private @Nullable Loaded loaded;
 
     /** The limit of the requested batch, or 0. */
@@ -58,8 +59,9 @@ public final class PrefixSubscription {
     /** Starts the subscription. The result completes when the load has ended in any way. */
     public CompletableFuture<?> start(PrefixStart start, NameScope scope, Lineage lineage) {
         var tag = new RequestTag(RequestClass.QUERY, tenant);
-        CompletableFuture<PrefixState> load =
-                context.getScheduler().fork("prefix-load", () -> tag.call(() -> loadState(start, scope, lineage)));
+        scanPermit = registry.scanPermits.acquire(tenant, 1);
+        CompletableFuture<PrefixState> load = scanPermit.thenCompose(_ ->
+                context.getScheduler().fork("prefix-load", () -> tag.call(() -> loadState(start, scope, lineage))));
         Futures.addCallback(
                 load,
                 state -> context.executor().execute(() -> finishLoad(state)),
@@ -78,6 +80,7 @@ public final class PrefixSubscription {
         closed = true;
         registry.removeSubscription(this);
         chargeTimer.cancel();
+        scanPermit.cancel(false);
         if (loaded != null) {
             loaded.backlog().close();
             loaded = null;
@@ -92,6 +95,10 @@ public final class PrefixSubscription {
     }
 
     void onCommitted(LiveChunk chunk) {
+        if (!scanPermit.isDone()) {
+            // The scan takes its snapshot later.
+            return;
+        }
         commits.addChunk(chunk);
         if (loaded != null) {
             commits.skipEvicted(loaded.state());
@@ -105,19 +112,28 @@ public final class PrefixSubscription {
 
     /** A fenced owner would report segments as absent, so every result waits for a confirmation. Blocks. */
     private PrefixState loadState(PrefixStart start, NameScope scope, Lineage lineage) {
-        PrefixLoader.checkStart(start, scope, context.store().containerId());
         CompletableFuture<Void> confirmation = registry.confirmer.confirmRead();
         PrefixState state;
         try {
-            state = context.readLatest(
-                    this::awaitSnapshot,
-                    snapshot -> new PrefixLoader(snapshot, start, scope, lineage, listener).loadState());
+            state = scanSegments(start, scope, lineage);
         } catch (ContainerException rejection) {
             context.getScheduler().await(confirmation);
             throw rejection;
         }
         context.getScheduler().await(confirmation);
         return state;
+    }
+
+    /** Releases the permit. Blocks. */
+    private PrefixState scanSegments(PrefixStart start, NameScope scope, Lineage lineage) {
+        try {
+            PrefixLoader.checkStart(start, scope, context.store().containerId());
+            return context.readLatest(
+                    this::awaitSnapshot,
+                    snapshot -> new PrefixLoader(snapshot, start, scope, lineage, listener).loadState());
+        } finally {
+            registry.scanPermits.release(tenant, 1);
+        }
     }
 
     /** Takes the snapshot on the executor, so that the queue continues it exactly. Blocks. */
