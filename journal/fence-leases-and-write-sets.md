@@ -66,8 +66,37 @@ Each needs a fault of the store's objects and one of ZooKeeper. These changes ar
 ## A lost member and an empty ZooKeeper
 
 A model tester delayed one log bucket for 1.5 s, and then destroyed all nodes, ZooKeeper's data and a second bucket. None of six containers opened until it ran `bucket replace`, and nothing named the cause.
-No data was lost. The takeover now logs the bucket and the command; `cluster status` still shows no cause. The wait stays: without it, a silent loss of the last slots in the surviving member would
-drop acknowledged bytes unreported (`WriteSetTest.takeoverWaitsForTheMemberThatHasTheLastCopy`). Before write sets, this case opened by itself.
+No data was lost, but before write sets this case opened by itself. The first response only logged the bucket and the command.
+
+**No design is fast, available and safe here.** Let bucket 3 lag, and let an owner acknowledge slot `n` after writes to buckets 1 and 2 and ZooKeeper alone. In history A it crashes before it writes `n`.
+In B it acknowledges `n` and crashes, and bucket 2 silently loses `n`. In both, bucket 1 is down and ZooKeeper is emptied. A contender sees the same bytes in A and B, so it waits in both or opens in both.
+Only a further write tells them apart, and the only other place is a chunk bucket.
+
+| Option | A lost zone with an empty ZooKeeper | History B | Commits while a log bucket is down |
+|---|---|---|---|
+| Wait for the member | Closed until `bucket replace` | Safe | One PUT to S3 Express |
+| A journal record for each commit, as before write sets | Opens | Reported | Two more round trips to S3 Standard. `zonal-log` had a p50 of 71 to 85 ms and a p99 of about 250 |
+| A third copy in a chunk bucket, by a renewal of the epoch; not built | Opens | Safe | A PUT of 128 to 512 KiB to S3 Standard has a median of 45 to 65 ms. We estimate a p50 of 48 and a p99 of 160 for `zonal-log`, and $18 more a TB |
+| A marker without payload beside the PUTs; not built | Closed if the crash leaves a marker without its slot | Reported | Its p99 alone is 66 ms |
+| **Open with any majority** | Opens | Offsets are reused | One PUT to S3 Express |
+
+The last is chosen. History B needs a fault in each of the three log buckets, a crash and the loss of ZooKeeper's data. With one log bucket, which is the default, the silent loss and ZooKeeper's alone have that result.
+These limit it:
+
+- A bucket that was emptied lacks its identity, and counts as down. With two buckets down, no takeover proceeds.
+- The journal records the committed offset every 24 slots, so a longer loss is reported.
+- Without the witness's end, a member that is only slow is awaited until it counts as unreachable, after 2.2 s.
+- Receipts refuse the clients that saw the lost commits.
+- When the member returns, its later slots prove the loss. The collector kept those, but deleted the copy at the sealed offset itself, which a new test showed. It now keeps that too.
+  A single last slot proves nothing, since every crash can leave one copy of an unacknowledged slot.
+
+A member that hung at its seal, and not at its fence, cost about 2 s. One rule now covers both requests.
+
+## Why the sets of leases remain
+
+Take any owner that sends all its requests for a slot to the store at once, and acknowledges on their responses. In one history they all execute at once. In another the reads do, while the PUT is delayed
+until a contender has fenced, sealed and claimed, and the store has lost or overwritten that seal. The responses are equal. Only the elapsed time or a party outside the store tells the two apart, and each of
+the sets above disables both: it has Clock, and a fault of the witness. So they are inherent in a commit of one round trip.
 
 ## The tail of `zonal-log`
 

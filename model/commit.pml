@@ -19,6 +19,7 @@
 #define FAULT_WITNESS_OUTAGE 64     /* the owner's requests to the witness fail, or the witness is emptied */
 #define FAULT_NO_REVOCATION 128     /* the contender does not reach the owner's witness, and the owner notices nothing */
 #define FAULT_WITNESS_REWIND 256    /* the witness loses the last slot, but no journal record before the last */
+#define FAULT_MEMBER_DOWN 512       /* a member of a write set of two is unreachable from the contender */
 #define HAS_FAULT(fault) ((faults & (fault)) != 0)
 
 #define ABSENT 0
@@ -206,7 +207,10 @@ end_damaged_journal:
     has_content = has_content || OFFSET(version);
     if
     :: version = WRITE_SET(version)
-    /* A member is down, so the contender revokes the epoch again. */
+    /* The contender revokes the epoch again. It omits a member that is unreachable, or late while the witness has the end. */
+    :: HAS_FAULT(FAULT_MEMBER_DOWN) && SIZE(version) == 2 ->
+       if :: witness_revoked = 1; has_content = has_content || witness_has_slot :: HAS_FAULT(FAULT_NO_REVOCATION) fi;
+       version = all_buckets
 #ifdef MUTANT_SEAL_OUTSIDE_WRITE_SET
     :: version = all_buckets
 #else
@@ -283,6 +287,8 @@ init {
     if
     :: faults = WITNESS_FAULTS | FAULT_BUCKET | FAULT_SEALS
     :: faults = FAULT_NO_REVOCATION | FAULT_CONTENT
+    :: all_buckets == 7 -> faults = WITNESS_FAULTS | FAULT_MEMBER_DOWN
+    :: all_buckets == 7 -> faults = FAULT_BUCKET | FAULT_MEMBER_DOWN
     :: all_buckets == 1 -> faults = FAULT_WITNESS_OUTAGE | FAULT_CLOCK | FAULT_SEALS
     fi;
 #endif

@@ -3,7 +3,6 @@ package io.epochstore.core.recovery;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.format.journal.JournalState;
-import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -43,11 +42,11 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
 
     private final Set<Long> offsetsReadAsCommitted = ConcurrentHashMap.newKeySet();
 
-    /** The unreachable members of the write set that a warning has named. */
-    private final Set<Integer> reportedMembers = ConcurrentHashMap.newKeySet();
-
     /** The buckets in which seals end the log: all, or the two of the sealed journal's write set. */
     private volatile List<Integer> sealBuckets;
+
+    /** Whether the witness would expose the loss of a slot that a write set of two has committed. */
+    private volatile boolean isEndWitnessed;
 
     LogSequence(LogHeaderLoader loader, EpochRecord epochRecord, Clock clock) {
         this.loader = loader;
@@ -83,14 +82,20 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
         byte[] seal = followsContent && copies.size() == 1
                 ? Envelope.encodeEndSeal(store.clusterId(), copies.getFirst())
                 : Envelope.encodeSeal(store.clusterId(), copies.getFirst());
+        return SlotRead.readFrom(store, () -> recordCopies(offset, sealCopies(copies, seal)));
+    }
+
+    private LogQuorum.Observation sealCopies(List<LogKey> copies, byte[] seal) {
         List<LogKey> members = copies.getFirst().listCopies(sealBuckets);
-        return SlotRead.readFrom(
-                store,
-                () -> recordCopies(
-                        offset,
-                        members.size() < copies.size()
-                                ? loader.getQuorum().sealSlotInMembers(members, seal, fences)
-                                : loader.getQuorum().sealSlot(copies, seal, fences)));
+        if (members.size() < copies.size()) {
+            Optional<LogQuorum.Observation> observation =
+                    loader.getQuorum().trySealSlotInMembers(members, seal, fences, isEndWitnessed);
+            if (observation.isPresent()) {
+                return observation.get();
+            }
+            omitMember();
+        }
+        return loader.getQuorum().sealSlot(copies, seal, fences);
     }
 
     @Override
@@ -106,21 +111,22 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
     /**
      * Blocks until the owner can commit no further slot. Must follow the journal's seal, and precede the log's.
      *
-     * @param isEndWitnessed whether the witness has the last slot that a write set of two has committed
+     * <p>Either member of a write set of two may have lost the last slots, so this asks both. Any majority replaces them if
+     * one is down: the other has every committed slot, unless it has lost objects.
+     *
+     * @param checkWitness returns whether the witness has the last slot that a write set of two has committed
      * @return whether it may have committed one since {@link #createFence}, so that the caller must read the end again
      */
-    boolean stopCommits(JournalState sealedVersion, BooleanSupplier isEndWitnessed) {
-        sealBuckets = selectSealBuckets(sealedVersion, isEndWitnessed);
-        List<Integer> allBuckets = firstVersion.placement().logBuckets();
-        boolean isReduced = sealBuckets.size() < allBuckets.size();
-        if (!hasLeases && !isReduced) {
-            return false;
-        }
-        if (isReduced) {
-            warnOfUnreachableMembers();
-            if (!loader.getQuorum().tryCreateFenceInMembers(listFencedCopies(), fences, isEndWitnessed)) {
-                sealBuckets = allBuckets;
+    boolean stopCommits(JournalState sealedVersion, BooleanSupplier checkWitness) {
+        sealBuckets = sealedVersion.listWriteSet();
+        if (!sealedVersion.reducedWriteSet().isEmpty()) {
+            isEndWitnessed = checkWitness.getAsBoolean();
+            if (!sealBuckets.stream().allMatch(this::isActive)
+                    || !loader.getQuorum().tryCreateFenceInMembers(listFencedCopies(), fences, isEndWitnessed)) {
+                omitMember();
             }
+        } else if (!hasLeases) {
+            return false;
         }
         List<LogKey> members = listFencedCopies();
         int majority = LogQuorum.computeMajority(members.size());
@@ -138,34 +144,20 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
         return firstVersion.listLogCopies(0).getFirst().listCopies(sealBuckets);
     }
 
-    /**
-     * Either member of a write set of two may have lost the last slots, so a contender needs both. Any majority suffices if one is
-     * down and the witness would expose that loss, or if an operator is replacing it.
-     */
-    private List<Integer> selectSealBuckets(JournalState version, BooleanSupplier isEndWitnessed) {
-        BucketDirectory buckets = store.buckets();
-        List<Integer> members = version.reducedWriteSet();
-        boolean needsMembers = !members.isEmpty()
-                && members.stream()
-                        .allMatch(bucket -> buckets.getRecord().getState(bucket) == BucketRecord.State.ACTIVE)
-                && (members.stream().allMatch(buckets::isReachable) || !isEndWitnessed.getAsBoolean());
-        return needsMembers ? members : version.placement().logBuckets();
+    private boolean isActive(int bucket) {
+        return store.buckets().getRecord().getState(bucket) == BucketRecord.State.ACTIVE;
     }
 
-    /** The outage of one log bucket otherwise stops nothing, so its own warning does not explain this wait. */
-    private void warnOfUnreachableMembers() {
-        for (int bucket : sealBuckets) {
-            if (!store.buckets().isReachable(bucket) && reportedMembers.add(bucket)) {
-                LOG.warn(
-                        "The takeover of container {} waits for the unreachable log bucket {}: the last commits were"
-                                + " confirmed only by buckets {}, and ZooKeeper cannot confirm the end of the log."
-                                + " If that bucket is lost, run 'epochstore bucket replace {} URI'",
-                        store.containerId(),
-                        bucket,
-                        sealBuckets,
-                        bucket);
-            }
+    private synchronized void omitMember() {
+        List<Integer> allBuckets = firstVersion.placement().logBuckets();
+        if (!isEndWitnessed && !sealBuckets.equals(allBuckets)) {
+            LOG.warn(
+                    "The last commits of container {} are only in log buckets {}, of which one is down, and ZooKeeper"
+                            + " cannot confirm the end of the log. The takeover takes that end from the other bucket",
+                    store.containerId(),
+                    sealBuckets);
         }
+        sealBuckets = allBuckets;
     }
 
     private List<Duration> listRemainingLeases(List<LogKey> copies) {

@@ -14,8 +14,10 @@ import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.witness.SimulatedWitness;
+import io.epochstore.repair.fsck.Problem;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +119,17 @@ class WriteSetTest {
             return next;
         }
 
+        /** Bucket 1 answers before it counts as unreachable. */
+        void assertTakeoverWaitsForLateBucket1() {
+            var release = new CompletableFuture<Void>();
+            Container next = startTakeoverWithLateBucket1(release);
+            cluster.sleepMillis(1900);
+            assertThat(next.getStatus().state()).isNotEqualTo(ContainerStatus.State.SERVING);
+            release.complete(null);
+            cluster.sleepMillis(30_000);
+            assertHasAllAppends(next);
+        }
+
         void assertTakeoverWaitsForBucket1() {
             Container next = startTakeoverWithoutBucket1();
             assertThat(next.getStatus().state()).isNotEqualTo(ContainerStatus.State.SERVING);
@@ -187,10 +200,14 @@ class WriteSetTest {
         });
     }
 
-    @Test
-    void takeoverNeedsNoMemberThatIsDownWhileTheWitnessHasTheEnd() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takeoverNeedsNoMemberThatIsDown(boolean witnessIsEmptied) {
         runWithOutage(fixture -> {
             fixture.reduceWriteSet();
+            if (witnessIsEmptied) {
+                fixture.cluster.useWitness();
+            }
 
             Container next = fixture.startTakeoverWithoutBucket1();
 
@@ -199,17 +216,57 @@ class WriteSetTest {
         });
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void takeoverWaitsForTheMemberThatHasTheLastCopy(boolean witnessIsEmptied) {
+    @Test
+    void takeoverWaitsForTheMemberThatHasTheLastCopy() {
         runWithOutage(fixture -> {
             fixture.reduceWriteSet();
             fixture.loseLastSlotInBucket2();
-            if (witnessIsEmptied) {
-                fixture.cluster.useWitness();
-            }
 
             fixture.assertTakeoverWaitsForBucket1();
+        });
+    }
+
+    @Test
+    void returningMemberKeepsAndExposesTheSlotsThatATakeoverHasMissed() {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+            fixture.loseLastSlotInBucket2();
+            fixture.appendSequentially(1);
+            fixture.loseLastSlotInBucket2();
+            long logEnd = fixture.getLogEnd();
+            fixture.cluster.useWitness();
+            Container next = fixture.startTakeoverWithoutBucket1();
+
+            fixture.setDownBucket(4);
+            fixture.cluster.sleepMillis(30_000);
+            fixture.cluster.await(next.collectNow());
+
+            String lostSlot = "c3/E1/log/O" + (logEnd - 2);
+            assertThat(fixture.cluster.getObjects())
+                    .containsKeys(lostSlot + ".b1", "c3/E1/log/O" + (logEnd - 1) + ".b1");
+            assertThat(fixture.cluster.runFsck().problems())
+                    .anyMatch(problem -> problem.type() == Problem.Type.MISSING
+                            && problem.subject().startsWith(lostSlot));
+        });
+    }
+
+    @Test
+    void takeoverOmitsAMemberThatHangsAtItsSeal() {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+            fixture.owner.close();
+            fixture.setDownBucket(4);
+            var release = new CompletableFuture<Void>();
+            fixture.cluster.injectFault(
+                    request -> request.operation() == StoreRequest.Operation.CREATE
+                            && request.key().matches(".*/log/.*\\.b1"),
+                    new StoreFault.Hold(release));
+
+            Container next = fixture.cluster.openContainer("next");
+
+            assertThat(next.getStatus().takeover().duration()).isLessThan(Duration.ofSeconds(2));
+            fixture.assertHasAllAppends(next);
+            release.complete(null);
         });
     }
 
@@ -237,20 +294,13 @@ class WriteSetTest {
             if (witnessIsEmptied) {
                 fixture.cluster.useWitness();
             }
-            var release = new CompletableFuture<Void>();
 
-            Container next = fixture.startTakeoverWithLateBucket1(release);
-            fixture.cluster.sleepMillis(15_000);
-
-            assertThat(next.getStatus().state()).isNotEqualTo(ContainerStatus.State.SERVING);
-            release.complete(null);
-            fixture.cluster.sleepMillis(30_000);
-            fixture.assertHasAllAppends(next);
+            fixture.assertTakeoverWaitsForLateBucket1();
         });
     }
 
     @Test
-    void takeoverWaitsForAMemberAfterTheWitnessHasLostJournalRecords() {
+    void takeoverWaitsForALateMemberAfterTheWitnessHasLostJournalRecords() {
         runWithOutage(fixture -> {
             fixture.cluster.sleepMillis(1000);
             var backup = fixture.witness.takeSnapshot();
@@ -258,7 +308,7 @@ class WriteSetTest {
             fixture.loseLastSlotInBucket2();
             fixture.cluster.useWitness().restoreSnapshot(backup);
 
-            fixture.assertTakeoverWaitsForBucket1();
+            fixture.assertTakeoverWaitsForLateBucket1();
         });
     }
 

@@ -425,25 +425,29 @@ public final class EpochLog implements AutoCloseable {
     }
 
     private void awaitLastCopy(PendingChunk pending) {
-        if (writeSet.isSatisfiedBy(pending.storedMask)) {
-            // Takes effect only if the write set changes, or its session ends, before the commit.
-            pending.needsConfirmation = true;
-        } else if (streamIndexes(~pending.storedMask).map(buckets::get).allMatch(store.buckets()::isHealthy)) {
-            pending.timers.add(executor.schedule(LAST_COPY_TIMEOUT, () -> {
-                pending.needsConfirmation = true;
-                commitStoredChunks();
-            }));
+        int bucket = buckets.get(Integer.numberOfTrailingZeros(~pending.storedMask));
+        // If the write set is satisfied, this takes effect only if it changes, or its session ends, before the commit.
+        pending.needsConfirmation =
+                writeSet.isSatisfiedBy(pending.storedMask) || !store.buckets().isHealthy(bucket);
+        // A bucket counts as slow for long after it has recovered, so only an outage spares the measurement.
+        if (store.buckets().isReachable(bucket)) {
+            pending.timers.add(executor.schedule(LAST_COPY_TIMEOUT, () -> onLastCopyTimeout(pending)));
         } else {
-            pending.needsConfirmation = true;
-            // A bucket counts as slow for long after it has recovered, so only an outage spares the measurement.
-            if (streamIndexes(~pending.storedMask).map(buckets::get).noneMatch(store.buckets()::isReachable)) {
-                pending.timers.forEach(Cancellable::cancel);
-                recordLateCopies(pending);
-            }
+            recordLateCopies(pending);
         }
     }
 
+    /** On S3 Standard, a fifth of the last copies exceed that timeout. */
+    private void onLastCopyTimeout(PendingChunk pending) {
+        pending.needsConfirmation = true;
+        if (FenceLease.isLogFast(store.buckets())) {
+            recordLateCopies(pending);
+        }
+        commitStoredChunks();
+    }
+
     private void recordLateCopies(PendingChunk pending) {
+        pending.timers.forEach(Cancellable::cancel);
         streamIndexes(~pending.storedMask).forEach(writeSet::recordLateCopy);
         reviewWriteSet();
     }

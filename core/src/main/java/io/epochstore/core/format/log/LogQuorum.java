@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -117,19 +116,20 @@ public record LogQuorum(
         return askMajority(copies, (bucket, copy) -> sealCopy(bucket, copy, seal, fences));
     }
 
-    /**
-     * Like {@link #createFence}, in both {@code members} of a write set. Returns false if one is late and {@code mayOmitMember}
-     * permits that, since a bucket counts as unreachable only after seconds. See {@link #askMembers} for the exception.
-     */
-    public boolean tryCreateFenceInMembers(List<LogKey> members, Fences fences, BooleanSupplier mayOmitMember) {
-        return askMembers(members, (bucket, copy) -> ensureFenced(bucket, copy, fences), mayOmitMember)
-                .isPresent();
+    /** Like {@link #createFence}, in both {@code members} of a write set. Returns false if one is down, or refuses. */
+    public boolean tryCreateFenceInMembers(List<LogKey> members, Fences fences, boolean mayOmitLateMember) {
+        try {
+            return askMembers(members, (bucket, copy) -> ensureFenced(bucket, copy, fences), mayOmitLateMember)
+                    .isPresent();
+        } catch (ObjectStoreException refusal) {
+            return false;
+        }
     }
 
-    /** Like {@link #sealSlot}, in both {@code members} of a write set. See {@link #askMembers} for the exception. */
-    public Observation sealSlotInMembers(List<LogKey> members, byte[] seal, Fences fences) {
-        return askMembers(members, (bucket, copy) -> sealCopy(bucket, copy, seal, fences), () -> false)
-                .orElseThrow();
+    /** Like {@link #sealSlot}, in both {@code members} of a write set. Returns empty if one is down. */
+    public Optional<Observation> trySealSlotInMembers(
+            List<LogKey> members, byte[] seal, Fences fences, boolean mayOmitLateMember) {
+        return askMembers(members, (bucket, copy) -> sealCopy(bucket, copy, seal, fences), mayOmitLateMember);
     }
 
     private Slot<StoredLogHeader> sealCopy(ContainerStore bucket, LogKey copy, byte[] seal, Fences fences) {
@@ -304,26 +304,29 @@ public record LogQuorum(
         }
     }
 
-    /** Waits for both {@code members}. Reports the copy in an unreachable bucket as missing, so that the caller decides again. */
+    /**
+     * Waits for both {@code members}, and returns empty if one is unreachable.
+     *
+     * @param mayOmitLateMember whether the same applies to one that is late or fails, since a bucket is unreachable only after seconds
+     */
     private Optional<Observation> askMembers(
             List<LogKey> members,
             BiFunction<ContainerStore, LogKey, Slot<StoredLogHeader>> operation,
-            BooleanSupplier mayOmitMember) {
+            boolean mayOmitLateMember) {
         try (var requests = prepareRequests(members, operation, _ -> {})) {
             requests.startAllCopies();
             for (int waitCount = 0; !requests.getRunningCopies().isEmpty(); waitCount++) {
-                if (waitCount == LATE_MEMBER_WAIT_COUNT && mayOmitMember.getAsBoolean()) {
+                if ((mayOmitLateMember && waitCount == LATE_MEMBER_WAIT_COUNT)
+                        || !requests.getRunningCopies().stream()
+                                .allMatch(copy -> store.buckets().isReachable(copy.bucket()))) {
                     return Optional.empty();
                 }
                 requests.awaitOutcome(HEDGE_DELAY);
-                for (LogKey copy : requests.getRunningCopies()) {
-                    if (!store.buckets().isReachable(copy.bucket())) {
-                        throw CorruptObjectException.forMissingObject(
-                                copy, "its bucket is unreachable, and is one of the two in the log's write set");
-                    }
-                }
             }
             if (!requests.getFailures().isEmpty()) {
+                if (mayOmitLateMember) {
+                    return Optional.empty();
+                }
                 throw requests.getFailures().getFirst();
             }
             return Optional.of(combineAnswers(requests.getAnswers(), members.size()));

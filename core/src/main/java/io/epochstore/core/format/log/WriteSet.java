@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * as soon as that session ends, a member is late, or the excluded bucket is not.
  */
 final class WriteSet {
-    /** A copy is late if it is missing this long after the slot's first copy. */
+    /** A copy is late if it is missing this long after the slot's first copy. The last copy of a fast log is late sooner. */
     static final Duration LATE_COPY_DELAY = Duration.ofMillis(250);
 
     /** How long a late copy counts against its bucket. */

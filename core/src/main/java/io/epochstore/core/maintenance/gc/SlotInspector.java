@@ -35,7 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 
 /**
- * Reads each marked slot above the sealed end of an earlier epoch before its deletion. It is normally absent or a fenced
+ * Reads each marked slot at or above the sealed end of an earlier epoch before its deletion. It is normally absent or a fenced
  * owner's, but it may be a {@link LossProof}, and then is the only trace of that loss. Thread-safe; methods block.
  */
 final class SlotInspector {
@@ -110,7 +110,7 @@ final class SlotInspector {
         Map<SystemChunkKey, SystemChunkKey> endsBySlot = new LinkedHashMap<>();
         for (SystemChunkKey slot : slots) {
             ends.getOrDefault(slot.epoch(), List.of()).stream()
-                    .filter(end -> end.kind() == slot.kind() && end.offset() < slot.offset())
+                    .filter(end -> end.kind() == slot.kind() && end.offset() <= slot.offset())
                     .forEach(end -> endsBySlot.put(slot, end));
             if (!ends.containsKey(slot.epoch()) || endsBySlot.containsKey(slot)) {
                 unreadKeys.add(slot);
