@@ -28,7 +28,7 @@ class HeapBoundsTest {
 
     /** Caches no table block, and the rows of more than {@link #WRITER_COUNT} writers, but not of twice as many. */
     private static final ContainerConfig SMALL_ROW_CACHE = ContainerConfig.DEFAULT.withMemory(
-            new MemorySettings(1 << 30, 1 << 28, 1 << 24, 1 << 24, 1 << 24, 0, 20_000, 1 << 24));
+            new MemorySettings(1 << 30, 1 << 28, 1 << 24, 1 << 24, 1 << 24, 0, 8_100, 1 << 24));
 
     private static final int TABLE_WRITE_BYTES = 400_000;
     private static final int UNACKNOWLEDGED_COUNT = 200;

@@ -19,9 +19,6 @@ public final class SegmentState {
     private long length;
     private long lastCommitTimeMillis;
 
-    /** The latest scope that contained the name, so that a caller's further appends compare no names. */
-    private NameScope verifiedScope = NameScope.ALL;
-
     public SegmentState(SegmentRow row) {
         this.row = row;
         length = row.length();
@@ -97,13 +94,9 @@ public final class SegmentState {
     }
 
     /** Throws {@code ACCESS_DENIED}, which does not reveal the name, unless {@code scope} contains this segment. */
-    @SuppressWarnings("ReferenceEquality") // Identity is only a shortcut for the comparison of names.
     public void checkAccess(NameScope scope) {
-        if (scope != verifiedScope) {
-            if (!scope.contains(getName())) {
-                throw Rejections.newAccessDenied("segment " + getId());
-            }
-            verifiedScope = scope;
+        if (!scope.contains(getName())) {
+            throw Rejections.newAccessDenied("segment " + getId());
         }
     }
 

@@ -31,7 +31,7 @@ final class AttributeCache extends RowTable<AttributeTables.Key, Attribute> {
     private final Deque<Deletion> uncommittedDeletions = new ArrayDeque<>();
 
     AttributeCache(int maxRowCount, long hashSeed) {
-        super(maxRowCount, hashSeed);
+        super(/* keyWords= */ 3, /* valueWords= */ 0, maxRowCount, hashSeed);
     }
 
     void pinAttribute(long segmentId, AttributeKey key, long commandSerial) {

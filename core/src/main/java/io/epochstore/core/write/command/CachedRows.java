@@ -8,6 +8,12 @@ final class CachedRows implements AutoCloseable {
     private static final Comparator<RowTable<?, ?>> LARGEST_FIRST =
             Comparator.comparingLong(table -> -table.getSizeBytes());
 
+    /** Only a repeated creation finds its name cached. */
+    private static final int MAX_NAME_COUNT = 1024;
+
+    /** A range deletion scans all cached attributes. */
+    private static final int MAX_ATTRIBUTE_COUNT = 16_384;
+
     final SegmentRows segments;
     final NameRows names;
     final WriterRows writers;
@@ -18,12 +24,12 @@ final class CachedRows implements AutoCloseable {
     private final RowCacheBudget.Share share;
 
     /** Takes ownership of {@code share}. */
-    CachedRows(int maxRowCount, long hashSeed, RowCacheBudget.Share share) {
+    CachedRows(int containerId, int maxRowCount, long hashSeed, RowCacheBudget.Share share) {
         this.share = share;
-        segments = new SegmentRows(maxRowCount, hashSeed);
-        names = new NameRows(maxRowCount, hashSeed);
+        segments = new SegmentRows(containerId, maxRowCount, hashSeed);
+        names = new NameRows(Math.min(maxRowCount, MAX_NAME_COUNT), hashSeed);
         writers = new WriterRows(maxRowCount, hashSeed);
-        attributes = new AttributeCache(maxRowCount, hashSeed);
+        attributes = new AttributeCache(Math.min(maxRowCount, MAX_ATTRIBUTE_COUNT), hashSeed);
         tables = new RowTable<?, ?>[] {segments, names, writers, attributes, rules};
     }
 

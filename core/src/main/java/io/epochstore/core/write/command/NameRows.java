@@ -13,7 +13,7 @@ final class NameRows extends RowTable<String, NameRows.Binding> {
     record Binding(long segmentId, long creationToken) {}
 
     NameRows(int maxRowCount, long hashSeed) {
-        super(maxRowCount, hashSeed);
+        super(/* keyWords= */ 3, /* valueWords= */ 2, maxRowCount, hashSeed);
     }
 
     /** Returns the segment that has the pinned {@code name}. */

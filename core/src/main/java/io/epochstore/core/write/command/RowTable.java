@@ -1,6 +1,5 @@
 package io.epochstore.core.write.command;
 
-import com.google.common.collect.Iterables;
 import io.epochstore.core.api.ContainerException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The state machine's copy of one kind of row, including uncommitted changes and known absences. Confined to the
  * epoch's executor.
  *
- * <p>It is a hash table with linear probing in one array. A row is 64 bytes (three key words, a control word and four
- * value words), so a lookup follows no pointer. Its index is valid until the next insertion or eviction.
+ * <p>The rows are dense in one array of words: a control word, one or three key words, and the value words. A hash table of row
+ * indexes with linear probing finds them, so a row costs no object. Its index is valid until the next eviction.
  *
  * <p>A row is evicted only after the last command that pinned it has been applied and its changes have committed, so a
  * reload from a later snapshot restores the same value.
@@ -25,19 +24,21 @@ import org.jspecify.annotations.Nullable;
  * Segments that take turns would otherwise each evict the row that is needed next, and none would ever hit (bimodal insertion).
  */
 abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, AttributeCache, RuleCache {
-    /** The heap size of a row with its share of the empty ones. */
-    static final int ROW_BYTES = 208;
-
-    private static final int ROW_WORDS = 8;
-    private static final int CONTROL = 3;
-    private static final int FIRST_VALUE = 4;
+    private static final int CONTROL = 0;
+    private static final int FIRST_KEY = 1;
     private static final int MIN_CAPACITY = 16;
+
+    /** The arrays of rows grow by this fraction, so on average half as much is unused. */
+    private static final int GROWTH_DIVISOR = 4;
+
+    /** The heap that a row takes besides its words: a reference to its attachment, and on average two slots. */
+    private static final int ROW_OVERHEAD_BYTES = 3 * Integer.BYTES;
 
     /** One in this many new rows of a full table displaces an older one, so that the table follows a changing working set. */
     private static final int ADMISSION_INTERVAL = 16;
 
     // The control word has these flags, and above them the serial of the last command that pinned the row.
-    private static final long OCCUPIED = 1;
+    private static final long TRANSIENT = 1;
     private static final long LOADED = 2;
     private static final long EXISTS = 4;
     private static final long REUSED = 8;
@@ -52,14 +53,30 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
     /** Secret, because clients choose the keys. */
     private final long hashSeed;
 
-    private long[] words = new long[MIN_CAPACITY * ROW_WORDS];
+    private final int keyWords;
+    private final int rowWords;
+    private long[] words;
 
     /** For a loaded row, what its subclass attaches. For another, the failure of its latest load. */
     private @Nullable Object[] attachments = new Object[MIN_CAPACITY];
 
-    // The key of every row is in one of these, in the order of eviction. A lookup does not touch them.
-    private final Queue<Key> residentKeys = new ArrayDeque<>();
+    /**
+     * An occupied slot has its row's index plus one in the bits of {@link #getMask}, and the other bits of its hash above them, so a
+     * probe rarely reads another row.
+     */
+    private int[] slots = new int[MIN_CAPACITY];
+
+    private int rowCount;
+
+    /** The next row that the eviction of resident rows visits. */
+    private int clockRow;
+
+    /** The committed serial at which the last eviction of resident rows has found all of them pinned. */
+    private long allPinnedSerial = -1;
+
+    /** The keys of the transient rows, oldest first. */
     private final Queue<Key> transientKeys = new ArrayDeque<>();
+
     private boolean isFull;
     private boolean hasGrown;
     private int insertionCount;
@@ -69,9 +86,13 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
 
     record Key(long first, long second, long third) {}
 
-    RowTable(int maxRowCount, long hashSeed) {
+    /** With a {@code keyWords} of 1, the other words of every {@link Key} must be 0. */
+    RowTable(int keyWords, int valueWords, int maxRowCount, long hashSeed) {
+        this.keyWords = keyWords;
+        this.rowWords = FIRST_KEY + keyWords + valueWords;
         this.maxRowCount = maxRowCount;
         this.hashSeed = hashSeed;
+        words = new long[MIN_CAPACITY * rowWords];
     }
 
     abstract Key encodeKey(K key);
@@ -93,12 +114,12 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
 
     /** Like {@link #pin}, but returns true if the caller must call {@link #requestLoad}. */
     final boolean pinRow(int row, long commandSerial) {
-        long control = words[row * ROW_WORDS + CONTROL];
+        long control = words[row * rowWords + CONTROL];
         long lastSerial = control >>> SERIAL_SHIFT;
         if (commandSerial <= lastSerial) {
             return false;
         }
-        words[row * ROW_WORDS + CONTROL] =
+        words[row * rowWords + CONTROL] =
                 (commandSerial << SERIAL_SHIFT) | (control & FLAGS_MASK & ~NEEDS_LOAD) | (lastSerial == 0 ? 0 : REUSED);
         return (control & NEEDS_LOAD) != 0;
     }
@@ -116,9 +137,9 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
 
     /** Records the absence of every row whose key is selected, loaded or not. It scans the whole table, and pins nothing. */
     final void clearRows(Predicate<Key> isSelected) {
-        for (Key key : Iterables.concat(residentKeys, transientKeys)) {
-            if (isSelected.test(key)) {
-                setRow(probeRow(key.first, key.second, key.third), null);
+        for (int row = 0; row < rowCount; row++) {
+            if (isSelected.test(new Key(getKeyWord(row, 0), getKeyWord(row, 1), getKeyWord(row, 2)))) {
+                setRow(row, null);
             }
         }
     }
@@ -140,11 +161,11 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
 
     /** Returns 0 for an absent row. */
     final long getValue(int row, int column) {
-        return words[row * ROW_WORDS + FIRST_VALUE + column];
+        return words[row * rowWords + FIRST_KEY + keyWords + column];
     }
 
     final void setValue(int row, int column, long value) {
-        words[row * ROW_WORDS + FIRST_VALUE + column] = value;
+        words[row * rowWords + FIRST_KEY + keyWords + column] = value;
     }
 
     final @Nullable Object getAttachment(int row) {
@@ -157,8 +178,15 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
     }
 
     final int findOrInsertRow(long first, long second, long third) {
-        int row = probeRow(first, second, third);
-        return hasFlag(row, OCCUPIED) ? row : insertRow(first, second, third);
+        int hash = hashKey(first, second, third);
+        int mask = getMask();
+        for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+            int row = (slots[slot] & mask) - 1;
+            if (((slots[slot] ^ hash) & ~mask) == 0 && hasKey(row, first, second, third)) {
+                return row;
+            }
+        }
+        return insertRow(first, second, third);
     }
 
     final boolean hasUnloaded() {
@@ -177,138 +205,198 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
         return sizeBytes;
     }
 
-    /**
-     * Evicts the oldest rows above {@code maxRowCount} or {@code maxSizeBytes}, up to the first that an uncommitted command
-     * has pinned. A row that was used again moves to the end instead (CLOCK).
-     */
+    /** Returns the heap size of a loaded row without its attachment. */
+    final int getRowBytes() {
+        int wordBytes = rowWords * Long.BYTES;
+        return wordBytes + wordBytes / (2 * GROWTH_DIVISOR) + ROW_OVERHEAD_BYTES;
+    }
+
+    /** Evicts rows above {@code maxRowCount} or {@code maxSizeBytes}, except those that an uncommitted command has pinned. */
     final void evict(long maxSizeBytes, long committedCommandSerial) {
         // Only an insertion shows whether there is room, since the previous call has left the table within its limits.
-        isFull = exceedsLimits(getRowCount(), maxSizeBytes) || (isFull && !hasGrown);
+        isFull = exceedsLimits(rowCount, maxSizeBytes) || (isFull && !hasGrown);
         hasGrown = false;
-        boolean isEvictable = true;
-        while (isEvictable && !transientKeys.isEmpty() && exceedsLimits(getRowCount(), maxSizeBytes)) {
-            isEvictable = tryEvictOldest(transientKeys, committedCommandSerial);
+        evictTransientRows(maxSizeBytes, committedCommandSerial);
+        evictResidentRows(maxSizeBytes, committedCommandSerial);
+        if (2 * rowCount < attachments.length && attachments.length > MIN_CAPACITY) {
+            resizeRows();
+        }
+        if (8 * rowCount < slots.length && slots.length > MIN_CAPACITY) {
+            resizeSlots(Math.max(MIN_CAPACITY, 4 * Integer.highestOneBit(rowCount)));
+        }
+    }
+
+    /** Stops at the first pinned row, since the later ones are newer. A row that was used again becomes resident. */
+    private void evictTransientRows(long maxSizeBytes, long committedCommandSerial) {
+        while (!transientKeys.isEmpty() && exceedsLimits(rowCount, maxSizeBytes)) {
+            Key oldest = transientKeys.element();
+            int row = findOrInsertRow(oldest.first, oldest.second, oldest.third);
+            if (hasFlag(row, REUSED)) {
+                words[row * rowWords + CONTROL] &= ~(REUSED | TRANSIENT);
+            } else if (isPinned(row, committedCommandSerial)) {
+                return;
+            } else {
+                removeRow(row);
+            }
+            transientKeys.remove();
+        }
+    }
+
+    /** Visits the rows cyclically, and spares once a row that was used again (CLOCK). */
+    private void evictResidentRows(long maxSizeBytes, long committedCommandSerial) {
+        if (committedCommandSerial == allPinnedSerial) {
+            return;
         }
         // The remaining transient rows leave once their commands have committed.
-        isEvictable = true;
-        while (isEvictable && exceedsLimits(residentKeys.size(), maxSizeBytes)) {
-            isEvictable = tryEvictOldest(residentKeys, committedCommandSerial);
-        }
-        if (4 * getRowCount() < attachments.length && attachments.length > MIN_CAPACITY) {
-            resizeTable(Math.max(MIN_CAPACITY, 4 * Integer.highestOneBit(getRowCount())));
+        for (int skipCount = 0; exceedsLimits(rowCount - transientKeys.size(), maxSizeBytes); clockRow++) {
+            clockRow = clockRow < rowCount ? clockRow : 0;
+            if (hasFlag(clockRow, TRANSIENT) || isPinned(clockRow, committedCommandSerial)) {
+                if (++skipCount > rowCount) {
+                    allPinnedSerial = committedCommandSerial;
+                    return;
+                }
+                continue;
+            }
+            skipCount = 0;
+            if (hasFlag(clockRow, REUSED)) {
+                words[clockRow * rowWords + CONTROL] &= ~REUSED;
+            } else {
+                removeRow(clockRow);
+            }
         }
     }
 
-    private int getRowCount() {
-        return residentKeys.size() + transientKeys.size();
+    /** Returns whether {@code count} rows of the mean size exceed either limit. */
+    private boolean exceedsLimits(int count, long maxSizeBytes) {
+        return count > maxRowCount || (count > 0 && (double) sizeBytes * count / rowCount > maxSizeBytes);
     }
 
-    /** Returns whether {@code rowCount} rows of the mean size exceed either limit. */
-    private boolean exceedsLimits(int rowCount, long maxSizeBytes) {
-        return rowCount > maxRowCount || (rowCount > 0 && sizeBytes * rowCount / getRowCount() > maxSizeBytes);
-    }
-
-    /** Returns false if an uncommitted command has pinned the oldest of {@code keys}. */
-    private boolean tryEvictOldest(Queue<Key> keys, long committedCommandSerial) {
-        Key oldest = keys.element();
-        int row = probeRow(oldest.first, oldest.second, oldest.third);
-        if (hasFlag(row, REUSED)) {
-            words[row * ROW_WORDS + CONTROL] &= ~REUSED;
-            residentKeys.add(oldest);
-        } else if (words[row * ROW_WORDS + CONTROL] >>> SERIAL_SHIFT <= committedCommandSerial) {
-            removeRow(row);
-        } else {
-            return false;
-        }
-        keys.remove();
-        return true;
+    private boolean isPinned(int row, long committedCommandSerial) {
+        return words[row * rowWords + CONTROL] >>> SERIAL_SHIFT > committedCommandSerial;
     }
 
     private boolean hasFlag(int row, long flag) {
-        return (words[row * ROW_WORDS + CONTROL] & flag) != 0;
+        return (words[row * rowWords + CONTROL] & flag) != 0;
+    }
+
+    private long getKeyWord(int row, int index) {
+        return index < keyWords ? words[row * rowWords + FIRST_KEY + index] : 0;
+    }
+
+    private boolean hasKey(int row, long first, long second, long third) {
+        int index = row * rowWords + FIRST_KEY;
+        return words[index] == first && (keyWords == 1 || (words[index + 1] == second && words[index + 2] == third));
     }
 
     private int getMask() {
-        return attachments.length - 1;
+        return slots.length - 1;
+    }
+
+    private int hashRow(int row) {
+        return hashKey(getKeyWord(row, 0), getKeyWord(row, 1), getKeyWord(row, 2));
     }
 
     private int hashKey(long first, long second, long third) {
-        return (int) mixBits(mixBits(mixBits(hashSeed ^ first) ^ second) ^ third) & getMask();
+        return (int) mixBits(mixBits(mixBits(hashSeed ^ first) ^ second) ^ third);
     }
 
     private static long mixBits(long value) {
         return Math.multiplyHigh(value, GOLDEN_RATIO) ^ (value * GOLDEN_RATIO);
     }
 
-    /** Returns the row that has this key, or else the empty row at which it belongs. */
-    private int probeRow(long first, long second, long third) {
-        for (int row = hashKey(first, second, third); ; row = (row + 1) & getMask()) {
-            int index = row * ROW_WORDS;
-            if (words[index + CONTROL] == 0
-                    || (words[index] == first && words[index + 1] == second && words[index + 2] == third)) {
-                return row;
-            }
-        }
-    }
-
     private int insertRow(long first, long second, long third) {
         hasGrown = true;
         boolean isTransient = isFull && ++insertionCount % ADMISSION_INTERVAL != 0;
-        (isTransient ? transientKeys : residentKeys).add(new Key(first, second, third));
-        if (getRowCount() > attachments.length / 8 * 5) {
-            resizeTable(2 * attachments.length);
+        if (isTransient) {
+            transientKeys.add(new Key(first, second, third));
         }
-        int row = probeRow(first, second, third);
-        words[row * ROW_WORDS] = first;
-        words[row * ROW_WORDS + 1] = second;
-        words[row * ROW_WORDS + 2] = third;
-        words[row * ROW_WORDS + CONTROL] = OCCUPIED | NEEDS_LOAD;
+        if (rowCount == attachments.length) {
+            resizeRows();
+        }
+        if (rowCount == slots.length / 4 * 3) {
+            resizeSlots(2 * slots.length);
+        }
+        int row = rowCount++;
+        int index = row * rowWords;
+        Arrays.fill(words, index, index + rowWords, 0);
+        words[index + CONTROL] = NEEDS_LOAD | (isTransient ? TRANSIENT : 0);
+        words[index + FIRST_KEY] = first;
+        if (keyWords > 1) {
+            words[index + FIRST_KEY + 1] = second;
+            words[index + FIRST_KEY + 2] = third;
+        }
+        addSlot(row);
         return row;
     }
 
     private void setRow(int row, @Nullable V value) {
         sizeBytes -= estimateRowBytes(row);
-        int index = row * ROW_WORDS;
+        int index = row * rowWords;
         words[index + CONTROL] =
                 (words[index + CONTROL] & ~(EXISTS | NEEDS_LOAD)) | LOADED | (value == null ? 0 : EXISTS);
-        Arrays.fill(words, index + FIRST_VALUE, index + ROW_WORDS, 0);
+        Arrays.fill(words, index + FIRST_KEY + keyWords, index + rowWords, 0);
         attachments[row] = value == null ? null : encodeValue(row, value);
         sizeBytes += estimateRowBytes(row);
     }
 
     private int estimateRowBytes(int row) {
-        return hasFlag(row, LOADED) ? ROW_BYTES + estimateAttachmentBytes(attachments[row]) : 0;
+        return hasFlag(row, LOADED) ? getRowBytes() + estimateAttachmentBytes(attachments[row]) : 0;
     }
 
-    /** Moves each later row of the probe sequence into the gap if its hash permits, so that no tombstone is needed. */
-    private void removeRow(int removedRow) {
-        sizeBytes -= estimateRowBytes(removedRow);
-        int gap = removedRow;
-        for (int row = (gap + 1) & getMask(); hasFlag(row, OCCUPIED); row = (row + 1) & getMask()) {
-            int index = row * ROW_WORDS;
-            int displacement = (row - hashKey(words[index], words[index + 1], words[index + 2])) & getMask();
-            if (displacement >= ((row - gap) & getMask())) {
-                System.arraycopy(words, index, words, gap * ROW_WORDS, ROW_WORDS);
-                attachments[gap] = attachments[row];
-                gap = row;
+    /** Moves the last row to the index {@code row}. */
+    private void removeRow(int row) {
+        sizeBytes -= estimateRowBytes(row);
+        removeSlot(findSlot(row));
+        int lastRow = --rowCount;
+        if (row != lastRow) {
+            slots[findSlot(lastRow)] += row - lastRow;
+            System.arraycopy(words, lastRow * rowWords, words, row * rowWords, rowWords);
+            attachments[row] = attachments[lastRow];
+        }
+        attachments[lastRow] = null;
+    }
+
+    private int findSlot(int row) {
+        int slot = hashRow(row) & getMask();
+        while ((slots[slot] & getMask()) != row + 1) {
+            slot = (slot + 1) & getMask();
+        }
+        return slot;
+    }
+
+    private void addSlot(int row) {
+        int hash = hashRow(row);
+        int slot = hash & getMask();
+        while (slots[slot] != 0) {
+            slot = (slot + 1) & getMask();
+        }
+        slots[slot] = (hash & ~getMask()) | (row + 1);
+    }
+
+    /** Moves each later slot of the probe sequence into the gap if its hash permits, so that no tombstone is needed. */
+    private void removeSlot(int removedSlot) {
+        int mask = getMask();
+        int gap = removedSlot;
+        for (int slot = (gap + 1) & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+            int displacement = (slot - hashRow((slots[slot] & mask) - 1)) & mask;
+            if (displacement >= ((slot - gap) & mask)) {
+                slots[gap] = slots[slot];
+                gap = slot;
             }
         }
-        words[gap * ROW_WORDS + CONTROL] = 0;
-        attachments[gap] = null;
+        slots[gap] = 0;
     }
 
-    private void resizeTable(int capacity) {
-        long[] oldWords = words;
-        @Nullable Object[] oldAttachments = attachments;
-        words = new long[capacity * ROW_WORDS];
-        attachments = new Object[capacity];
-        for (int oldRow = 0; oldRow < oldAttachments.length; oldRow++) {
-            int index = oldRow * ROW_WORDS;
-            if (oldWords[index + CONTROL] != 0) {
-                int row = probeRow(oldWords[index], oldWords[index + 1], oldWords[index + 2]);
-                System.arraycopy(oldWords, index, words, row * ROW_WORDS, ROW_WORDS);
-                attachments[row] = oldAttachments[oldRow];
-            }
+    private void resizeRows() {
+        int capacity = Math.max(MIN_CAPACITY, rowCount + rowCount / GROWTH_DIVISOR);
+        words = Arrays.copyOf(words, Math.multiplyExact(capacity, rowWords));
+        attachments = Arrays.copyOf(attachments, capacity);
+    }
+
+    private void resizeSlots(int capacity) {
+        slots = new int[capacity];
+        for (int row = 0; row < rowCount; row++) {
+            addSlot(row);
         }
     }
 
@@ -324,7 +412,7 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
                 int row = table.findOrInsertRow(key);
                 if (!table.hasFlag(row, LOADED)) {
                     table.attachments[row] = failure;
-                    table.words[row * ROW_WORDS + CONTROL] |= NEEDS_LOAD;
+                    table.words[row * table.rowWords + CONTROL] |= NEEDS_LOAD;
                 }
             }
         }

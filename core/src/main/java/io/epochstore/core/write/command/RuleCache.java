@@ -15,7 +15,7 @@ final class RuleCache extends RowTable<Integer, RuleSet> {
     private static final int ONLY_KEY = 0;
 
     RuleCache() {
-        super(/* maxRowCount= */ 1, /* hashSeed= */ 0);
+        super(/* keyWords= */ 1, /* valueWords= */ 0, /* maxRowCount= */ 1, /* hashSeed= */ 0);
     }
 
     static Map<Integer, RuleSet> loadRules(Snapshot snapshot, List<Integer> keys) {

@@ -2,21 +2,40 @@ package io.epochstore.core.write.command;
 
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.NameScope;
+import io.epochstore.core.format.metadata.RowCodec;
+import io.epochstore.core.format.metadata.Table;
+import io.epochstore.core.format.table.Row;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The cached segments. What an append needs is in the columns, and the rest in an attached {@link SegmentState}. */
+/** The cached segments. What an append needs is in the columns. The rest is attached in its stored encoding, which is smallest. */
 final class SegmentRows extends RowTable<Long, SegmentState> {
     private static final int LENGTH = 0;
-    private static final int IS_OPEN = 1;
 
-    /** The heap size of a {@link SegmentState}, besides the characters of its name. */
-    private static final int STATE_BYTES = 128;
+    /** {@link #NOT_OPEN}, or else the id of the latest scope that contained the name, so that further appends decode nothing. */
+    private static final int ACCESS = 1;
 
-    SegmentRows(int maxRowCount, long hashSeed) {
-        super(maxRowCount, hashSeed);
+    private static final long NOT_OPEN = 0;
+    private static final long UNRESTRICTED_SCOPE_ID = 1;
+    private static final int MAX_SCOPE_COUNT = 256;
+
+    /** The header of an array, and its mean padding. */
+    private static final int ARRAY_OVERHEAD_BYTES = 16;
+
+    private final RowCodec codec;
+
+    /** The ids of the recent scopes. An id is never reused. */
+    private final Map<NameScope, Long> scopeIds = new IdentityHashMap<>();
+
+    private long lastScopeId = UNRESTRICTED_SCOPE_ID;
+
+    SegmentRows(int containerId, int maxRowCount, long hashSeed) {
+        super(/* keyWords= */ 1, /* valueWords= */ 2, maxRowCount, hashSeed);
+        codec = new RowCodec(containerId);
     }
 
     void pinSegments(AppendColumns appends, long commandSerial) {
@@ -31,34 +50,48 @@ final class SegmentRows extends RowTable<Long, SegmentState> {
     @SuppressWarnings("ReferenceEquality") // Identity is only a shortcut for the comparison of names.
     int requireRow(long segmentId, NameScope scope) {
         int row = findSegment(segmentId);
-        if (!exists(row) || !isOpen(row) || scope != NameScope.ALL) {
+        if (!exists(row) || !isOpen(row) || (scope != NameScope.ALL && getValue(row, ACCESS) != getScopeId(scope))) {
             SegmentState segment = requireSegment(segmentId);
             segment.checkAccess(scope);
             Rejections.checkNotSuspended(segment);
+            setValue(row, ACCESS, isOpen(row) ? getScopeId(scope) : NOT_OPEN);
         }
         return row;
     }
 
-    /** Returns the state of a pinned segment, or throws if it does not exist. After a change, {@link #put} it back. */
-    SegmentState requireSegment(long segmentId) {
-        int row = findSegment(segmentId);
-        SegmentState segment =
-                Rejections.requireSegment(segmentId, exists(row) ? (SegmentState) getAttachment(row) : null);
-        if (segment.getLength() != getLength(row)) {
-            segment.appendBytes(segment.getLength(), getLength(row) - segment.getLength());
+    private long getScopeId(NameScope scope) {
+        Long scopeId = scopeIds.get(scope);
+        if (scopeId == null) {
+            if (scopeIds.size() == MAX_SCOPE_COUNT) {
+                scopeIds.clear();
+            }
+            scopeId = ++lastScopeId;
+            scopeIds.put(scope, scopeId);
         }
-        return segment;
+        return scopeId;
+    }
+
+    /** Returns a copy of the state of a pinned segment, or throws if it does not exist. After a change, {@link #put} it back. */
+    SegmentState requireSegment(long segmentId) {
+        return Rejections.requireSegment(segmentId, findState(segmentId).orElse(null));
     }
 
     /** Like {@link #requireSegment}, but also returns a deleted segment that still has a row. */
     Optional<SegmentState> findState(long segmentId) {
         int row = findSegment(segmentId);
-        return Optional.ofNullable(exists(row) ? (SegmentState) getAttachment(row) : null)
-                .map(segment -> segment.isDeleted() ? segment : requireSegment(segmentId));
+        if (!exists(row)) {
+            return Optional.empty();
+        }
+        var segment = new SegmentState(
+                codec.decodeSegment(new Row(Table.SEGMENTS.encodeKey(segmentId), (byte[]) getAttachment(row))));
+        if (segment.getLength() != getLength(row)) {
+            segment.appendBytes(segment.getLength(), getLength(row) - segment.getLength());
+        }
+        return Optional.of(segment);
     }
 
     boolean isOpen(int row) {
-        return getValue(row, IS_OPEN) != 0;
+        return getValue(row, ACCESS) != NOT_OPEN;
     }
 
     long getLength(int row) {
@@ -81,14 +114,13 @@ final class SegmentRows extends RowTable<Long, SegmentState> {
     @Override
     Object encodeValue(int row, SegmentState segment) {
         setLength(row, segment.getLength());
-        setValue(row, IS_OPEN, segment.isSealed() || segment.isDeleted() || segment.isSuspended() ? 0 : 1);
-        return segment;
+        boolean isOpen = !segment.isSealed() && !segment.isDeleted() && !segment.isSuspended();
+        setValue(row, ACCESS, isOpen ? UNRESTRICTED_SCOPE_ID : NOT_OPEN);
+        return RowCodec.encodeSegment(segment.toRow()).getValue();
     }
 
     @Override
     int estimateAttachmentBytes(@Nullable Object attachment) {
-        return attachment instanceof SegmentState segment
-                ? STATE_BYTES + segment.getName().length() * Character.BYTES
-                : 0;
+        return attachment instanceof byte[] value ? ARRAY_OVERHEAD_BYTES + value.length : 0;
     }
 }

@@ -25,7 +25,7 @@ final class WriterRows extends RowTable<WriterKey, WriterState> {
             Integer.SIZE - Integer.numberOfLeadingZeros(Limits.MAX_UNACKNOWLEDGED_APPENDS);
 
     WriterRows(int maxRowCount, long hashSeed) {
-        super(maxRowCount, hashSeed);
+        super(/* keyWords= */ 3, /* valueWords= */ 4, maxRowCount, hashSeed);
     }
 
     void pinWriters(AppendColumns appends, long commandSerial) {

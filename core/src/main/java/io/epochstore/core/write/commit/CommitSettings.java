@@ -12,7 +12,7 @@ import io.epochstore.core.format.layout.Format;
  * @param maxChunkBytes the size at which a log chunk that waits for a slot stops accepting requests
  * @param maxLiveLogChunks the number of log chunks at which writes wait for a checkpoint
  * @param maxLiveLogBytes the size of the live log at which writes wait for a checkpoint
- * @param cachedRowCount how many segments, names and writers (each) stay in memory when no request uses them
+ * @param cachedRowCount the most rows of each kind that stay in memory when no request uses them, if the node's budget has room
  */
 public record CommitSettings(
         CommitPolicy policy,
@@ -24,7 +24,7 @@ public record CommitSettings(
     private static final int CHUNK_BYTES_LIMIT = 32 << 20;
 
     public static final CommitSettings DEFAULT = new CommitSettings(
-            CommitPolicy.ADAPTIVE, 6 << 20, 24 << 20, Format.MAX_LIVE_LOG_CHUNKS, Format.MAX_LIVE_LOG_BYTES, 16_384);
+            CommitPolicy.ADAPTIVE, 6 << 20, 24 << 20, Format.MAX_LIVE_LOG_CHUNKS, Format.MAX_LIVE_LOG_BYTES, 1 << 24);
 
     public CommitSettings {
 

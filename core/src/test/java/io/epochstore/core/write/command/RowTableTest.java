@@ -56,8 +56,8 @@ class RowTableTest {
     @Test
     void evictsDownToTheSizeLimit() {
         loadRows(KEYS, 1);
-        rows.evict(RowTable.ROW_BYTES * 3 / 2, 1);
-        assertThat(rows.getSizeBytes()).isEqualTo(RowTable.ROW_BYTES);
+        rows.evict(rows.getRowBytes() * 3 / 2, 1);
+        assertThat(rows.getSizeBytes()).isEqualTo(rows.getRowBytes());
         assertThat(loadRows(KEYS, 2)).containsExactly("a", "b");
     }
 
@@ -95,7 +95,7 @@ class RowTableTest {
             }
             long committedSerial = serial - 1;
             pinned.values().removeIf(binding -> binding.segmentId() <= committedSerial);
-            long maxSizeBytes = random.nextLong(300) * RowTable.ROW_BYTES;
+            long maxSizeBytes = random.nextLong(300) * rows.getRowBytes();
             rows.evict(maxSizeBytes, committedSerial);
 
             pinned.forEach((name, binding) -> assertThat(rows.findBinding(name)).contains(binding));
