@@ -24,6 +24,8 @@ public final class BinaryReader {
     static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final int REPLACEMENT_CHARACTER = 0xfffd;
+
     private final String key;
     private final byte[] array;
     private final int endIndex;
@@ -58,6 +60,16 @@ public final class BinaryReader {
         return new BinaryReader(key, bytes, offset, contentLength);
     }
 
+    /** Returns the big-endian int at {@code index}. */
+    public static int getInt(byte[] bytes, int index) {
+        return (int) INT_VIEW.get(bytes, index);
+    }
+
+    /** Returns the big-endian long at {@code index}. */
+    public static long getLong(byte[] bytes, int index) {
+        return (long) LONG_VIEW.get(bytes, index);
+    }
+
     /** Reads an unsigned byte. */
     public int readByte() {
         return Byte.toUnsignedInt(array[consumeBytes(1)]);
@@ -79,6 +91,10 @@ public final class BinaryReader {
 
     /** Reads a varint; the result is never negative. */
     public int readVarInt() {
+        return position < endIndex && array[position] >= 0 ? array[position++] : readLongVarInt();
+    }
+
+    private int readLongVarInt() {
         long value = readVarLong();
         if (value > Integer.MAX_VALUE) {
             throw newCorruption("varint " + value + " exceeds 31 bits");
@@ -120,10 +136,17 @@ public final class BinaryReader {
     }
 
     public String readString() {
+        byte[] bytes = readBytes();
+        var text = new String(bytes, StandardCharsets.UTF_8);
+        // Only a replacement character can stand for malformed input.
+        return text.indexOf(REPLACEMENT_CHARACTER) < 0 ? text : decodeStrictly(bytes);
+    }
+
+    private String decodeStrictly(byte[] bytes) {
         try {
             return StandardCharsets.UTF_8
                     .newDecoder()
-                    .decode(ByteBuffer.wrap(readBytes()))
+                    .decode(ByteBuffer.wrap(bytes))
                     .toString();
         } catch (CharacterCodingException exception) {
             throw newCorruption("string is not UTF-8: " + exception.getMessage());
@@ -150,6 +173,11 @@ public final class BinaryReader {
         return position;
     }
 
+    /** Moves to the array index {@code newPosition}, which must be within the input. */
+    public void setPosition(int newPosition) {
+        position = Objects.checkIndex(newPosition, endIndex + 1);
+    }
+
     public int getRemaining() {
         return endIndex - position;
     }
@@ -160,7 +188,9 @@ public final class BinaryReader {
 
     /** Throws unless all input has been read. */
     public void expectEnd() {
-        check(!hasRemaining(), "%s unexpected trailing bytes", getRemaining());
+        if (hasRemaining()) {
+            throw newCorruption(getRemaining() + " unexpected trailing bytes");
+        }
     }
 
     /** Throws a {@link CorruptObjectException} unless {@code condition} holds. */

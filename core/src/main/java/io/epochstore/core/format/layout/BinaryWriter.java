@@ -23,6 +23,11 @@ public final class BinaryWriter {
         array = new byte[initialCapacityBytes];
     }
 
+    /** Stores a big-endian {@code value} at {@code index}. */
+    public static void setLong(byte[] bytes, int index, long value) {
+        BinaryReader.LONG_VIEW.set(bytes, index, value);
+    }
+
     /** Writes the low 8 bits of {@code value}. */
     public BinaryWriter writeByte(int value) {
         ensureRemaining(1);

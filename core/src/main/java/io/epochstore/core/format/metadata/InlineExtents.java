@@ -1,5 +1,6 @@
 package io.epochstore.core.format.metadata;
 
+import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -32,16 +33,28 @@ public final class InlineExtents {
     private final RowCodec codec;
     private final TableView rows;
 
+    private final QueryMemo<List<PackKey>> listedPacks;
+    private final QueryMemo<SegmentPages> latestPages;
+
+    /** The pages that hold all inline extents which {@code packs} have in an inclusive range of segments. */
+    private record SegmentPages(List<PackKey> packs, long firstSegmentId, long lastSegmentId, List<Row> pages) {
+        boolean covers(List<PackKey> otherPacks, long segmentId) {
+            return firstSegmentId <= segmentId && segmentId <= lastSegmentId && packs.equals(otherPacks);
+        }
+    }
+
     InlineExtents(RowCodec codec, TableView rows) {
         this.codec = codec;
         this.rows = rows;
+        listedPacks = new QueryMemo<>(rows, Table.INLINE_PACKS);
+        latestPages = new QueryMemo<>(rows, Table.PACKS);
     }
 
     /** Returns the packs that may have inline extents, in the order of their publication. */
     public List<PackKey> listPacks() {
-        return rows.get(Table.INLINE_PACKS.encodeKey())
+        return listedPacks.getOrCompute(_ -> true, () -> rows.get(Table.INLINE_PACKS.encodeKey())
                 .map(row -> decodePackList(codec, row))
-                .orElse(List.of());
+                .orElse(List.of()));
     }
 
     /** Scans the inline extents of {@code packs} in an inclusive range of segments, by segment id and offset. */
@@ -53,9 +66,34 @@ public final class InlineExtents {
         return Streams.stream(Iterators.mergeSorted(sources, SEGMENT_ORDER));
     }
 
-    /** Scans the inline extents of a segment that end after {@code offset}. */
-    Stream<ExtentRow> scanSegment(long segmentId, long offset) {
-        return scanExtents(listPacks(), segmentId, segmentId).filter(extent -> extent.getEndOffset() > offset);
+    /** Returns the inline extents of a segment that end after {@code offset}. Neighboring segments share the lookup of their pages. */
+    List<ExtentRow> listSegmentExtents(long segmentId, long offset) {
+        List<PackKey> packs = listPacks();
+        if (packs.isEmpty()) {
+            return List.of();
+        }
+        SegmentPages found = latestPages.getOrCompute(known -> known.covers(packs, segmentId), () -> findPages(packs, segmentId));
+        List<ExtentRow> extents = new ArrayList<>(packs.size());
+        for (Row page : found.pages) {
+            extents.addAll(codec.decodeInlineExtents(page, segmentId, segmentId));
+        }
+        extents.removeIf(extent -> extent.getEndOffset() <= offset);
+        extents.sort(SEGMENT_ORDER);
+        return extents;
+    }
+
+    private SegmentPages findPages(List<PackKey> packs, long segmentId) {
+        // Each scan starts its first load at once, so the packs are read in parallel.
+        List<Iterator<Row>> scans = packs.stream().map(pack -> scanPages(pack, segmentId)).toList();
+        List<Row> pages = new ArrayList<>(packs.size());
+        long lastSegmentId = Long.MAX_VALUE;
+        for (Iterator<Row> scan : scans) {
+            if (scan.hasNext()) {
+                pages.add(scan.next());
+                lastSegmentId = Math.min(lastSegmentId, codec.decodeKeyField(pages.getLast().getKey(), 2));
+            }
+        }
+        return new SegmentPages(packs, segmentId, lastSegmentId, pages);
     }
 
     /**
@@ -78,7 +116,7 @@ public final class InlineExtents {
                     merged = Iterators.mergeSorted(
                             List.of(
                                     stored,
-                                    scanSegment(segmentId, coveredOffset).iterator()),
+                                    listSegmentExtents(segmentId, coveredOffset).iterator()),
                             SEGMENT_ORDER);
                 }
                 return merged.hasNext() ? merged.next() : endOfData();
@@ -103,11 +141,15 @@ public final class InlineExtents {
     }
 
     /** A page's key starts with its last segment id, so the scan starts at the page of {@code firstSegmentId}. */
-    private Iterator<ExtentRow> iteratePack(PackKey pack, long firstSegmentId, long lastSegmentId) {
-        Iterator<Row> pages = rows.scan(
+    private Iterator<Row> scanPages(PackKey pack, long firstSegmentId) {
+        return rows.scan(
                         Table.PACKS.encodeKey(pack.epoch(), pack.offset(), firstSegmentId),
                         Table.PACKS.getEnd(pack.epoch(), pack.offset()))
                 .iterator();
+    }
+
+    private Iterator<ExtentRow> iteratePack(PackKey pack, long firstSegmentId, long lastSegmentId) {
+        Iterator<Row> pages = scanPages(pack, firstSegmentId);
         return Iterators.concat(new AbstractIterator<Iterator<ExtentRow>>() {
             private long coveredSegmentId = -1;
 

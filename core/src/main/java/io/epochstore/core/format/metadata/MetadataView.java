@@ -44,6 +44,10 @@ public sealed class MetadataView permits MetadataBatch {
 
     private final TableView rows;
     private final RowCodec codec;
+    private final InlineExtents inlineExtents;
+    private final QueryMemo<SuspectStart> suspectStarts;
+
+    private record SuspectStart(long minEndMillis, OptionalLong startMillis) {}
 
     public MetadataView(int containerId, TableView rows) {
         this(new RowCodec(containerId), rows);
@@ -52,6 +56,8 @@ public sealed class MetadataView permits MetadataBatch {
     MetadataView(RowCodec codec, TableView rows) {
         this.codec = codec;
         this.rows = rows;
+        inlineExtents = new InlineExtents(codec, rows);
+        suspectStarts = new QueryMemo<>(rows, Table.COUNTERS);
     }
 
     /** Returns an empty batch of changes to this version. */
@@ -69,7 +75,7 @@ public sealed class MetadataView permits MetadataBatch {
     }
 
     public InlineExtents getInlineExtents() {
-        return new InlineExtents(codec, rows);
+        return inlineExtents;
     }
 
     public long getCounter(Counter counter) {
@@ -83,7 +89,10 @@ public sealed class MetadataView permits MetadataBatch {
      * start of the suspect interval that contains {@code timeMillis}, or else {@code timeMillis} itself.
      */
     public long findMinCommitTimeMillis(long timeMillis) {
-        return Math.min(timeMillis, findSuspectStartMillis(timeMillis).orElse(timeMillis));
+        SuspectStart start = suspectStarts.getOrCompute(
+                known -> known.minEndMillis == timeMillis,
+                () -> new SuspectStart(timeMillis, findSuspectStartMillis(timeMillis)));
+        return Math.min(timeMillis, start.startMillis.orElse(timeMillis));
     }
 
     /** Scans the ends of the suspect intervals from {@code minEndMillis} on. That of an open interval is the last. */
@@ -249,7 +258,7 @@ public sealed class MetadataView permits MetadataBatch {
     public Optional<ExtentRow> findExtent(long segmentId, long offset) {
         return findStoredExtent(segmentId, offset)
                 .or(() -> getInlineExtents()
-                        .scanSegment(segmentId, offset)
+                        .listSegmentExtents(segmentId, offset).stream()
                         .findFirst()
                         .filter(extent -> extent.startOffset() <= offset));
     }
@@ -331,7 +340,7 @@ public sealed class MetadataView permits MetadataBatch {
         Stream<ExtentRow> inline = isFirst
                 ? Stream.empty()
                 : getInlineExtents()
-                        .scanSegment(segmentId, minOffset)
+                        .listSegmentExtents(segmentId, minOffset).stream()
                         .filter(extent -> extent.getLastCommitTimeMillis() >= timeMillis);
         return Stream.concat(stored.stream(), inline)
                 .mapToLong(extent -> Math.max(minOffset, extent.findOffsetByTime(timeMillis)))

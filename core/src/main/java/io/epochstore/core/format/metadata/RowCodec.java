@@ -1,5 +1,6 @@
 package io.epochstore.core.format.metadata;
 
+import io.epochstore.core.format.layout.CorruptObjectException;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Ints;
@@ -70,7 +71,11 @@ public final class RowCodec {
     }
 
     long decodeKeyField(byte[] key, int fieldIndex) {
-        return decodeValue(new Row(key, new byte[0]), _ -> Table.decodeField(key, fieldIndex));
+        if (key.length <= (fieldIndex + 1) * Long.BYTES) {
+            throw new CorruptObjectException(
+                    sourceName, "row " + HexFormat.of().formatHex(key) + " lacks key field " + fieldIndex);
+        }
+        return Table.decodeField(key, fieldIndex);
     }
 
     /** Returns the key of the row that covers all segments of a pack. */

@@ -1,5 +1,7 @@
 package io.epochstore.core.format.metadata;
 
+import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.BinaryReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -66,12 +68,16 @@ public enum Table {
         throw new IncompatibleStoreException("a row has the unknown table prefix " + key[0]);
     }
 
+    byte getPrefix() {
+        return prefix;
+    }
+
     /** Returns the key, or key prefix, with the given big-endian {@code fields}. */
     public byte[] encodeKey(long... fields) {
         byte[] key = new byte[1 + fields.length * Long.BYTES];
-        ByteBuffer buffer = ByteBuffer.wrap(key).put(prefix);
-        for (long field : fields) {
-            buffer.putLong(field);
+        key[0] = prefix;
+        for (int index = 0; index < fields.length; index++) {
+            BinaryWriter.setLong(key, 1 + index * Long.BYTES, fields[index]);
         }
         return key;
     }
@@ -90,6 +96,6 @@ public enum Table {
     }
 
     public static long decodeField(byte[] key, int fieldIndex) {
-        return ByteBuffer.wrap(key).getLong(1 + fieldIndex * Long.BYTES);
+        return BinaryReader.getLong(key, 1 + fieldIndex * Long.BYTES);
     }
 }

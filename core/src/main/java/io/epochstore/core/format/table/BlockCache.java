@@ -10,11 +10,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The node-wide LRU cache of table blocks and block indexes, for one cluster. Thread-safe.
+ * The node-wide cache of table blocks and block indexes, for one cluster. Thread-safe.
  *
  * <p>Chunks are immutable and keys are never reused, so no entry is ever stale. Indexes have their own share of the
- * capacity, so that a long scan cannot evict them. This is Guava's cache and not Caffeine, whose eviction is randomized
- * and would break the replay of a simulation.
+ * capacity, so that a long scan cannot evict them.
  *
  * <p>The cache, by default a quarter of the heap, has no {@link HeapShare}: a node {@linkplain #resizeBlocks resizes} it to
  * what the budgets leave free. Its references are also soft, which alone would free it only after minutes of full collections.
@@ -30,55 +29,29 @@ public final class BlockCache {
     /** Identifies a block by its chunk and its number in that chunk. */
     record BlockId(TableKey chunk, int number) {}
 
-    private final Cache<TableKey, BlockIndex> indexes;
+    private final ClockCache<TableKey, BlockIndex> indexes;
     private final MemoryBudget loadBudget;
     private final long maxBlockCapacityBytes;
-    private long blockCapacityBytes;
-    private volatile Cache<BlockId, Block> blocks;
+    private final ClockCache<BlockId, Block> blocks;
 
     public BlockCache(long capacityBytes) {
         loadBudget = MemoryBudget.createStandalone(
                 Math.max(MIN_LOAD_BUDGET_BYTES, HeapShare.TABLE_READS.computeBytes(4 * capacityBytes)));
         long indexCapacityBytes = capacityBytes / 4;
-        indexes = CacheBuilder.newBuilder()
-                .maximumWeight(indexCapacityBytes)
-                .<TableKey, BlockIndex>weigher((_, index) -> index.estimateHeapBytes())
-                .softValues()
-                .build();
+        indexes = new ClockCache<>(indexCapacityBytes, BlockIndex::estimateHeapBytes);
         maxBlockCapacityBytes = capacityBytes - indexCapacityBytes;
-        blockCapacityBytes = maxBlockCapacityBytes;
-        blocks = createBlockCache(blockCapacityBytes);
-    }
-
-    private static Cache<BlockId, Block> createBlockCache(long capacityBytes) {
-        return CacheBuilder.newBuilder()
-                .maximumWeight(capacityBytes)
-                .<BlockId, Block>weigher((_, block) -> estimateHeapBytes(block))
-                .softValues()
-                .build();
-    }
-
-    private static int estimateHeapBytes(Block block) {
-        return BLOCK_OVERHEAD_BYTES + block.getSizeBytes();
+        blocks = new ClockCache<>(maxBlockCapacityBytes, block -> BLOCK_OVERHEAD_BYTES + block.getSizeBytes());
     }
 
     /** Returns the heap size of the cached blocks. */
     public long sumBlockBytes() {
-        return blocks.asMap().values().stream()
-                .mapToLong(BlockCache::estimateHeapBytes)
-                .sum();
+        return blocks.sumSizeBytes();
     }
 
     /** Lets the blocks grow by {@code freeBytes}, or evicts that many if it is negative, within the configured capacity. */
-    public synchronized void resizeBlocks(long freeBytes) {
-        long capacityBytes = Math.clamp(
-                sumBlockBytes() + freeBytes, maxBlockCapacityBytes / MIN_CAPACITY_DIVISOR, maxBlockCapacityBytes);
-        if (capacityBytes != blockCapacityBytes) {
-            Cache<BlockId, Block> resized = createBlockCache(capacityBytes);
-            resized.putAll(blocks.asMap());
-            blocks = resized;
-            blockCapacityBytes = capacityBytes;
-        }
+    public void resizeBlocks(long freeBytes) {
+        blocks.setCapacityBytes(Math.clamp(
+                sumBlockBytes() + freeBytes, maxBlockCapacityBytes / MIN_CAPACITY_DIVISOR, maxBlockCapacityBytes));
     }
 
     /** Returns the budget for the bytes that all containers' cache misses are fetching. */
@@ -88,7 +61,7 @@ public final class BlockCache {
 
     @Nullable
     BlockIndex getIndex(TableKey chunk) {
-        return indexes.getIfPresent(chunk);
+        return indexes.get(chunk);
     }
 
     void putIndex(TableKey chunk, BlockIndex index) {
@@ -97,7 +70,7 @@ public final class BlockCache {
 
     @Nullable
     Block getBlock(BlockId id) {
-        return blocks.getIfPresent(id);
+        return blocks.get(id);
     }
 
     void putBlocks(TableKey chunk, int firstNumber, List<Block> consecutiveBlocks) {
@@ -108,15 +81,16 @@ public final class BlockCache {
 
     /** Evicts a container that has left this node. Its next owner merges the chunks, so nothing else would evict them. */
     public void evictContainer(int containerId) {
-        indexes.asMap().keySet().removeIf(chunk -> chunk.containerId() == containerId);
-        blocks.asMap().keySet().removeIf(id -> id.chunk().containerId() == containerId);
+        indexes.removeIf(chunk -> chunk.containerId() == containerId);
+        blocks.removeIf(id -> id.chunk().containerId() == containerId);
     }
 
     /** Evicts {@code chunk}. If its index is already evicted, its blocks are left to age out. */
     void evictChunk(TableKey chunk) {
-        BlockIndex index = indexes.asMap().remove(chunk);
+        BlockIndex index = indexes.get(chunk);
+        indexes.remove(chunk);
         if (index != null) {
-            IntStream.range(0, index.getBlockCount()).forEach(number -> blocks.invalidate(new BlockId(chunk, number)));
+            IntStream.range(0, index.getBlockCount()).forEach(number -> blocks.remove(new BlockId(chunk, number)));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.core.format.table;
 
+import org.jspecify.annotations.Nullable;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
@@ -57,7 +58,7 @@ final class BlockLoader {
      * indexes only if the bounds of several {@code chunks} contain {@code start}.
      */
     CompletableFuture<Integer> findChunkIndex(List<TableChunkDescriptor> chunks, KeyBound start) {
-        if (chunks.size() < 2 || !start.isAfter(chunks.get(1).firstKey())) {
+        if (startsInFirstChunk(chunks, start)) {
             return CompletableFuture.completedFuture(0);
         }
         int middleIndex = chunks.size() / 2;
@@ -69,6 +70,23 @@ final class BlockLoader {
                         ? findChunkIndex(chunks.subList(middleIndex, chunks.size()), start)
                                 .thenApply(found -> middleIndex + found)
                         : findChunkIndex(chunks.subList(0, middleIndex), start));
+    }
+
+    /** Returns the block at which a read from {@code start} begins in the non-empty {@code chunks}, or null if that needs a load or a search. */
+    @Nullable
+    Window findCachedBlock(List<TableChunkDescriptor> chunks, KeyBound start) {
+        TableKey chunk = chunks.getFirst().key();
+        BlockIndex index = startsInFirstChunk(chunks, start) ? cache.getIndex(chunk) : null;
+        if (index == null) {
+            return null;
+        }
+        int number = index.findBlock(start);
+        Block block = cache.getBlock(new BlockCache.BlockId(chunk, number));
+        return block == null ? null : new Window(index, number, List.of(block));
+    }
+
+    private static boolean startsInFirstChunk(List<TableChunkDescriptor> chunks, KeyBound start) {
+        return chunks.size() < 2 || !start.isAfter(chunks.get(1).firstKey());
     }
 
     /** Loads the block of {@code chunk} that holds the first key after {@code start}. */

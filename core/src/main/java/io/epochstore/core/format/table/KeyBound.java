@@ -9,17 +9,17 @@ import java.util.Arrays;
  */
 @FunctionalInterface
 public interface KeyBound {
-    /** Returns whether this position is after {@code key}. */
+    /** Returns whether this position is after {@code key}. It must not retain the array. */
     boolean isAfter(byte[] key);
 
     /** Returns the position immediately before {@code key}. */
     static KeyBound before(byte[] key) {
-        return other -> Arrays.compareUnsigned(other, key) < 0;
+        return other -> Row.compareKeys(other, key) < 0;
     }
 
     /** Returns the position after all keys that start with {@code prefix}. */
     static KeyBound afterPrefix(byte[] prefix) {
         return key ->
-                Arrays.compareUnsigned(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length) <= 0;
+                Row.comparePrefixes(key, prefix) <= 0;
     }
 }

@@ -67,15 +67,15 @@ final class LookupPipeline {
                 continue;
             }
             if (load.isDone()) {
-                found = searchBlock(Futures.getCompleted(load), key);
-                if (found.isEmpty()) {
+                found = cursors.get(index).findRow(Futures.getCompleted(load), key);
+                if (found.isEmpty() || (loads.isEmpty() && pending.isEmpty())) {
                     continue;
                 }
             }
             loads.add(load);
             newBlockCount += load == lastLoads.set(index, load) ? 0 : 1;
         }
-        if (pending.isEmpty() && loads.size() <= (found.isPresent() ? 1 : 0)) {
+        if (pending.isEmpty() && loads.isEmpty()) {
             deliverResult(found);
         } else {
             pending.add(new Lookup(key, change, loads, newBlockCount));
@@ -105,6 +105,6 @@ final class LookupPipeline {
     }
 
     private static Optional<Row> searchBlock(Window window, byte[] key) {
-        return window.blocks().getFirst().findRow(key);
+        return new BlockCursor(window.blocks().getFirst()).findRow(key);
     }
 }

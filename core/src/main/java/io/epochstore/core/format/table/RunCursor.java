@@ -1,5 +1,6 @@
 package io.epochstore.core.format.table;
 
+import java.util.Optional;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.table.BlockLoader.CacheMode;
 import io.epochstore.core.format.table.BlockLoader.Window;
@@ -16,6 +17,7 @@ final class RunCursor {
     private final BlockLoader loader;
     private final SortedRun run;
     private @Nullable CompletableFuture<Window> load;
+    private @Nullable BlockCursor position;
 
     // The inclusive range of keys that the run can hold only in the block of load.
     private byte[] firstKey = new byte[0];
@@ -29,7 +31,7 @@ final class RunCursor {
     /** Loads the block that can hold {@code key}, or returns null if none can. The future is complete if the block is cached. */
     @Nullable
     CompletableFuture<Window> loadBlock(byte[] key) {
-        if (load != null && Row.KEY_ORDER.compare(key, firstKey) >= 0 && Row.KEY_ORDER.compare(key, lastKey) <= 0) {
+        if (load != null && Row.compareKeys(key, firstKey) >= 0 && Row.compareKeys(key, lastKey) <= 0) {
             return load;
         }
         List<TableChunkDescriptor> chunks = run.findOverlappingChunks(key, key);
@@ -37,6 +39,13 @@ final class RunCursor {
             return null;
         }
         KeyBound start = KeyBound.before(key);
+        Window cached = loader.findCachedBlock(chunks, start);
+        if (cached != null) {
+            load = CompletableFuture.completedFuture(cached);
+            firstKey = key;
+            lastKey = cached.index().getEntry(cached.firstNumber()).lastKey();
+            return load;
+        }
         CompletableFuture<TableChunkDescriptor> chunkSearch =
                 loader.findChunkIndex(chunks, start).thenApply(chunks::get);
         CompletableFuture<BlockIndex> indexLoad = chunkSearch.thenCompose(loader::loadIndex);
@@ -49,5 +58,15 @@ final class RunCursor {
             lastKey = index.getEntry(index.findBlock(start)).lastKey();
         }
         return blockLoad;
+    }
+
+    /** Returns the row or tombstone with {@code key} in {@code window}, which {@link #loadBlock} has loaded for it. */
+    @SuppressWarnings("ReferenceEquality") // A block has no other equality.
+    Optional<Row> findRow(Window window, byte[] key) {
+        Block block = window.blocks().getFirst();
+        if (position == null || position.getBlock() != block) {
+            position = new BlockCursor(block);
+        }
+        return position.findRow(key);
     }
 }

@@ -29,21 +29,23 @@ final class RunIterator extends AbstractIterator<Row> {
     /** Later blocks of a scan bypass the cache, in which they would displace the rows that appends need. */
     private static final int MAX_CACHED_BLOCKS = 64;
 
+    private static final CompletableFuture<Integer> FIRST_CHUNK = CompletableFuture.completedFuture(0);
+
     private final BlockLoader loader;
     private final Scheduler scheduler;
     private final List<TableChunkDescriptor> chunks;
     private final KeyBound start;
     private final KeyBound end;
     private final int maxReadAheadBlocks;
-    private final CompletableFuture<Integer> firstChunkSearch;
+    private CompletableFuture<Integer> firstChunkSearch = FIRST_CHUNK;
     private CacheMode cacheMode;
     private int blockCount;
     private int chunkIndex;
     private int nextReadAheadBlocks;
     private @Nullable CompletableFuture<Window> nextChunkLoad;
     private @Nullable Window window;
-    private Iterator<Block> blocks = Collections.emptyIterator();
-    private Iterator<Row> rows = Collections.emptyIterator();
+    private int nextBlockIndex;
+    private @Nullable BlockCursor cursor;
 
     /** Opens one of {@code runCount} runs that are read together. The second GET reads {@code firstReadAheadBlocks}. */
     RunIterator(
@@ -63,8 +65,12 @@ final class RunIterator extends AbstractIterator<Row> {
         this.cacheMode = cacheMode;
         maxReadAheadBlocks = Math.ceilDiv(TOTAL_READ_AHEAD_BLOCKS, Math.max(2, runCount));
         nextReadAheadBlocks = firstReadAheadBlocks;
-        firstChunkSearch = loader.findChunkIndex(chunks, start);
-        if (!chunks.isEmpty()) {
+        if (chunks.isEmpty()) {
+            return;
+        }
+        window = loader.findCachedBlock(chunks, start);
+        if (window == null) {
+            firstChunkSearch = loader.findChunkIndex(chunks, start);
             nextChunkLoad =
                     firstChunkSearch.thenCompose(index -> loader.loadBlockAt(chunks.get(index), start, cacheMode));
         }
@@ -72,20 +78,23 @@ final class RunIterator extends AbstractIterator<Row> {
 
     @Override
     protected @Nullable Row computeNext() {
-        while (!rows.hasNext()) {
-            if (!blocks.hasNext()) {
+        if (cursor != null) {
+            cursor.advance();
+        }
+        while (cursor == null || !cursor.hasRow()) {
+            if (window == null || nextBlockIndex == window.blocks().size()) {
                 window = readNextWindow();
                 if (window == null) {
                     return endOfData();
                 }
-                blocks = window.blocks().iterator();
+                nextBlockIndex = 0;
                 blockCount += window.blocks().size();
                 cacheMode = blockCount < MAX_CACHED_BLOCKS ? cacheMode : CacheMode.NO_FILL;
             }
-            rows = blocks.next().seek(start);
+            cursor = new BlockCursor(window.blocks().get(nextBlockIndex++));
+            cursor.seek(start);
         }
-        Row row = rows.next();
-        return end.isAfter(row.getKey()) ? row : endOfData();
+        return end.isAfter(cursor.peekKey()) ? cursor.copyRow() : endOfData();
     }
 
     private @Nullable Window readNextWindow() {

@@ -65,6 +65,6 @@ public final class SalvagedChunk {
 
     /** Returns the verified rows and tombstones in key order. */
     public Iterator<Row> iterateRows() {
-        return Iterators.concat(Iterators.transform(blocks.iterator(), block -> block.seek(_ -> false)));
+        return Iterators.concat(Iterators.transform(blocks.iterator(), block -> block.iterateRows()));
     }
 }

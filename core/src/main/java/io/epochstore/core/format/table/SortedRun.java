@@ -30,7 +30,7 @@ record SortedRun(List<TableChunkDescriptor> chunks) {
             TableChunkDescriptor previous = chunks.get(index - 1);
             TableChunkDescriptor next = chunks.get(index);
             checkArgument(
-                    Row.KEY_ORDER.compare(previous.lastKey(), next.firstKey()) < 0 || isSameUnit(previous, next),
+                    Row.compareKeys(previous.lastKey(), next.firstKey()) < 0 || isSameUnit(previous, next),
                     "chunks %s and %s overlap",
                     previous,
                     next);
@@ -56,6 +56,10 @@ record SortedRun(List<TableChunkDescriptor> chunks) {
 
     /** Returns the chunks whose key ranges intersect the range from {@code start} to {@code end}. */
     List<TableChunkDescriptor> findChunks(KeyBound start, KeyBound end) {
+        if (chunks.size() == 1) {
+            TableChunkDescriptor chunk = chunks.getFirst();
+            return !start.isAfter(chunk.lastKey()) && end.isAfter(chunk.firstKey()) ? chunks : List.of();
+        }
         int fromIndex = BinarySearch.findPartitionPoint(
                 chunks.size(), index -> start.isAfter(chunks.get(index).lastKey()));
         int toIndex = BinarySearch.findPartitionPoint(
@@ -65,7 +69,7 @@ record SortedRun(List<TableChunkDescriptor> chunks) {
 
     /** Returns the chunks whose key ranges intersect the inclusive range from {@code firstKey} to {@code lastKey}. */
     List<TableChunkDescriptor> findOverlappingChunks(byte[] firstKey, byte[] lastKey) {
-        return findChunks(KeyBound.before(firstKey), key -> Row.KEY_ORDER.compare(key, lastKey) <= 0);
+        return findChunks(KeyBound.before(firstKey), key -> Row.compareKeys(key, lastKey) <= 0);
     }
 
     /** Partitions the chunks into merge units, in key order. */

@@ -66,7 +66,7 @@ public final class TableChunkBuilder {
     }
 
     public void addRow(Row row) {
-        if (Row.KEY_ORDER.compare(lastKey, row.getKey()) >= 0) {
+        if (Row.compareKeys(lastKey, row.getKey()) >= 0) {
             throw new IllegalArgumentException("key %s is not above the previous key %s"
                     .formatted(
                             HexFormat.of().formatHex(row.getKey()),

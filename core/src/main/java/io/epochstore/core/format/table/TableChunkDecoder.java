@@ -17,7 +17,7 @@ public final class TableChunkDecoder {
     public static List<Row> decodeRows(UUID clusterId, TableKey key, byte[] bytes) {
         BlockIndex index = decodeIndex(clusterId, key, bytes);
         return index.extractBlocks(0, index.getBlockCount(), bytes).stream()
-                .flatMap(block -> Streams.stream(block.seek(_ -> false)))
+                .flatMap(block -> Streams.stream(block.iterateRows()))
                 .toList();
     }
 

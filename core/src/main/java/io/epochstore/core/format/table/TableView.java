@@ -79,21 +79,26 @@ public final class TableView {
 
     /** Returns the rows from {@code firstKey} to {@code end} as a lazy stream, which needs no closing. */
     public Stream<Row> scan(byte[] firstKey, KeyBound end) {
-        return scan(firstKey, _ -> false, end);
+        return scanFrom(firstKey, KeyBound.before(firstKey), end);
     }
 
     /** Like {@link #scan(byte[], KeyBound)}, but starts at the later of {@code firstKey} and {@code seekTarget}. */
     public Stream<Row> scan(byte[] firstKey, KeyBound seekTarget, KeyBound end) {
-        KeyBound start = key -> Row.KEY_ORDER.compare(key, firstKey) < 0 || seekTarget.isAfter(key);
-        List<Iterator<Row>> sources = new ArrayList<>();
+        return scanFrom(firstKey, key -> Row.compareKeys(key, firstKey) < 0 || seekTarget.isAfter(key), end);
+    }
+
+    /** Returns a number that changes whenever a row whose key starts with {@code prefix} does. */
+    public int getChangeCount(byte prefix) {
+        return batch.getChangeCount(prefix);
+    }
+
+    private Stream<Row> scanFrom(byte[] firstKey, KeyBound start, KeyBound end) {
+        List<Iterator<Row>> sources = new ArrayList<>(runs.size() + 1);
         if (batch.getRowCount() > 0) {
-            sources.add(batch.streamFrom(firstKey)
-                    .takeWhile(row -> end.isAfter(row.getKey()))
-                    .filter(row -> !start.isAfter(row.getKey()))
-                    .iterator());
+            sources.add(batch.iterate(firstKey, start, end));
         }
         runs.forEach(run -> sources.add(
                 new RunIterator(loader, scheduler, run, start, end, CacheMode.FILL, runs.size(), readAheadBlocks)));
-        return Streams.stream(new MergingIterator(sources)).filter(row -> !row.isTombstone());
+        return Streams.stream(new MergingIterator(sources, /* includesTombstones= */ false));
     }
 }

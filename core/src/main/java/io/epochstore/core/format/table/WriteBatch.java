@@ -1,5 +1,9 @@
 package io.epochstore.core.format.table;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.AbstractIterator;
+import java.util.Iterator;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,7 +20,15 @@ public final class WriteBatch {
     private final NavigableMap<byte[], Row> rows = new TreeMap<>(Row.KEY_ORDER);
     private long heapBytes;
 
+    /** By the first byte of the key. Empty until the first change, since every view has a batch. */
+    private int[] changeCounts = new int[0];
+
     public void put(Row row) {
+        int prefix = row.getKey().length == 0 ? 0 : Byte.toUnsignedInt(row.getKey()[0]);
+        if (prefix >= changeCounts.length) {
+            changeCounts = Arrays.copyOf(changeCounts, prefix + 1);
+        }
+        changeCounts[prefix]++;
         Row replaced = rows.put(row.getKey(), row);
         heapBytes += row.getSizeBytes() + (replaced == null ? ROW_OVERHEAD_BYTES : -replaced.getSizeBytes());
     }
@@ -33,6 +45,11 @@ public final class WriteBatch {
         return heapBytes;
     }
 
+    int getChangeCount(byte prefix) {
+        int index = Byte.toUnsignedInt(prefix);
+        return index < changeCounts.length ? changeCounts[index] : 0;
+    }
+
     Optional<Row> findRow(byte[] key) {
         return Optional.ofNullable(rows.get(key));
     }
@@ -41,9 +58,24 @@ public final class WriteBatch {
         return rows.values();
     }
 
-    /** Returns the changes from {@code firstKey} on. The batch may be modified while the stream is consumed. */
-    Stream<Row> streamFrom(byte[] firstKey) {
-        return Stream.iterate(rows.ceilingEntry(firstKey), Objects::nonNull, entry -> rows.higherEntry(entry.getKey()))
-                .map(Map.Entry::getValue);
+    /** Returns the changes from {@code start}, which is not before {@code firstKey}, to {@code end}. The batch may be modified meanwhile. */
+    Iterator<Row> iterate(byte[] firstKey, KeyBound start, KeyBound end) {
+        return new AbstractIterator<>() {
+            private byte @Nullable [] lastKey;
+
+            @Override
+            protected @Nullable Row computeNext() {
+                while (true) {
+                    Map.Entry<byte[], Row> entry = lastKey == null ? rows.ceilingEntry(firstKey) : rows.higherEntry(lastKey);
+                    if (entry == null || !end.isAfter(entry.getKey())) {
+                        return endOfData();
+                    }
+                    lastKey = entry.getKey();
+                    if (!start.isAfter(lastKey)) {
+                        return entry.getValue();
+                    }
+                }
+            }
+        };
     }
 }
