@@ -1,5 +1,6 @@
 package io.epochstore.core.format.chunk;
 
+import io.epochstore.core.format.layout.ChunkKey;
 import static io.epochstore.core.format.chunk.ChunkExtent.BLOCK_BYTES;
 
 import io.epochstore.core.format.layout.BinaryWriter;
@@ -24,15 +25,22 @@ final class BlockChecksums {
     private final int seed;
 
     BlockChecksums(UUID clusterId, ChunkExtent extent) {
-        byte[] identity = new BinaryWriter(128)
-                .writeUuid(clusterId)
-                .writeString(extent.chunk().format())
+        this(encodeChunkIdentity(clusterId, extent.chunk()), extent);
+    }
+
+    /** Takes the result of {@link #encodeChunkIdentity}, which the extents of one chunk share. */
+    BlockChecksums(byte[] chunkIdentity, ChunkExtent extent) {
+        this.extent = extent;
+        seed = new BinaryWriter(chunkIdentity.length + 2 * Long.BYTES + Integer.BYTES)
+                .writeRawBytes(chunkIdentity)
                 .writeLong(extent.segmentId())
                 .writeLong(extent.startOffset())
                 .writeInt(extent.length())
-                .toByteArray();
-        this.extent = extent;
-        this.seed = Checksums.computeCrc32c(identity, 0, identity.length);
+                .computeChecksum();
+    }
+
+    static byte[] encodeChunkIdentity(UUID clusterId, ChunkKey chunk) {
+        return new BinaryWriter().writeUuid(clusterId).writeString(chunk.format()).toByteArray();
     }
 
     /** Returns the CRC32C of each of the {@code blockCount} blocks in the concatenation of {@code slices}. */

@@ -26,9 +26,15 @@ import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** Composes one pack or segment chunk from buffers, without copying them, and uploads it. Not thread-safe. */
+/** Composes one pack or segment chunk from buffers, of which it copies only tiny ones, and uploads it. Not thread-safe. */
 public final class ChunkBuilder implements AutoCloseable {
+    /** Copying an extent up to this size costs less than a component of the content and of a system call. */
+    private static final int MAX_COPIED_EXTENT_BYTES = 1024;
+
+    private static final int MAX_COPY_BUFFER_BYTES = 64 << 10;
+
     private final ContainerStore store;
+    private final byte[] chunkIdentity;
     private final ChunkKey key;
     private final ByteBufAllocator allocator;
     private final List<ByteBuf> components = new ArrayList<>();
@@ -39,9 +45,13 @@ public final class ChunkBuilder implements AutoCloseable {
     private int sizeBytes;
     private byte @Nullable [] footer;
 
+    /** The copied extents and the indexes that follow the last of {@code components}. Their checksum is not yet combined. */
+    private @Nullable ByteBuf copies;
+
     public ChunkBuilder(ContainerStore store, ChunkKey key, ByteBufAllocator allocator) {
         this.store = store;
         this.key = key;
+        chunkIdentity = BlockChecksums.encodeChunkIdentity(store.clusterId(), key);
         this.allocator = allocator;
     }
 
@@ -58,12 +68,20 @@ public final class ChunkBuilder implements AutoCloseable {
     public ChunkExtent addExtent(ExtentContent content) {
         checkState(footer == null, "chunk %s already has its footer", key);
         ChunkExtent extent = content.locateAt(key, sizeBytes);
-        for (ByteBuf slice : content.getSlices()) {
-            components.add(slice.retain());
+        byte[] index = content.encodeIndex(new BlockChecksums(chunkIdentity, extent));
+        if (extent.getDataBytes() <= MAX_COPIED_EXTENT_BYTES) {
+            ByteBuf target = prepareCopies(extent.getDataBytes() + index.length);
+            for (ByteBuf slice : content.getSlices()) {
+                target.writeBytes(slice, slice.readerIndex(), slice.readableBytes());
+            }
+        } else {
+            finishCopies();
+            for (ByteBuf slice : content.getSlices()) {
+                components.add(slice.retain());
+            }
+            objectChecksum.addPart(content.getDataCrc32c(), extent.getDataBytes());
         }
-        objectChecksum.addPart(content.getDataCrc32c(), extent.getDataBytes());
         sizeBytes += extent.getDataBytes();
-        byte[] index = content.encodeIndex(new BlockChecksums(store.clusterId(), extent));
         contentChecksum.update(index);
         addMetadata(index);
         storageClass = content.getStorageClass();
@@ -122,21 +140,42 @@ public final class ChunkBuilder implements AutoCloseable {
     /** Releases the builder's references. */
     @Override
     public void close() {
+        finishCopies();
         components.forEach(ByteBuf::release);
         components.clear();
     }
 
     /** Copies {@code bytes} to the allocator's memory, since a socket cannot send from the heap. */
     private void addMetadata(byte[] bytes) {
-        components.add(allocator.buffer(bytes.length).writeBytes(bytes));
-        objectChecksum.addPart(Checksums.computeCrc32c(bytes, 0, bytes.length), bytes.length);
+        prepareCopies(bytes.length).writeBytes(bytes);
         sizeBytes += bytes.length;
+    }
+
+    /** Returns a buffer with room for {@code length} bytes. Consecutive ones double in size, so little of them is unused. */
+    private ByteBuf prepareCopies(int length) {
+        if (copies == null || copies.writableBytes() < length) {
+            int capacity = Math.max(length, copies == null ? 0 : Math.min(MAX_COPY_BUFFER_BYTES, 2 * copies.capacity()));
+            finishCopies();
+            copies = allocator.buffer(capacity, capacity);
+        }
+        return copies;
+    }
+
+    private void finishCopies() {
+        if (copies != null) {
+            var checksum = new CRC32C();
+            checksum.update(copies.nioBuffer());
+            objectChecksum.addPart((int) checksum.getValue(), copies.readableBytes());
+            components.add(copies);
+            copies = null;
+        }
     }
 
     private ByteBuf finishContent(@Nullable IntConsumer onReleased) {
         checkState(footer == null && !extents.isEmpty(), "chunk %s is empty or already has its footer", key);
         footer = new ChunkFooter(extents, (int) contentChecksum.getValue()).encode(store.clusterId());
         addMetadata(footer);
+        finishCopies();
         int crc32c = objectChecksum.getCrc32c();
         ByteBuf content = onReleased == null
                 ? new ChecksummedBuffer(allocator, components, crc32c, storageClass)

@@ -22,15 +22,11 @@ public record ChunkExtent(
     public static final int MAX_END_POSITION = 1 << 30;
 
     public ChunkExtent {
-        checkArgument(
-                isValid(segmentId, startOffset, length, chunk, position, encoding),
-                "invalid extent: segmentId %s, startOffset %s, length %s, chunk %s, position %s, encoding %s",
-                segmentId,
-                startOffset,
-                length,
-                chunk,
-                position,
-                encoding);
+        if (!isValid(segmentId, startOffset, length, chunk, position, encoding)) {
+            throw new IllegalArgumentException(
+                    "invalid extent: segmentId %s, startOffset %s, length %s, chunk %s, position %s, encoding %s"
+                            .formatted(segmentId, startOffset, length, chunk, position, encoding));
+        }
     }
 
     /** Creates a raw extent. */

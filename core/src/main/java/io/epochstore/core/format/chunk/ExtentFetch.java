@@ -24,6 +24,7 @@ public final class ExtentFetch implements AutoCloseable {
     public static final int MAX_REQUEST_BYTES = 6 << 20;
 
     private final UUID clusterId;
+    private final byte[] chunkIdentity;
     private final int startPosition;
     private final CompletableFuture<Optional<ObjectContent>> response;
     private final Map<ChunkExtent, ByteBuf> decompressedInputs = new LinkedHashMap<>();
@@ -31,6 +32,7 @@ public final class ExtentFetch implements AutoCloseable {
     /** Sends the request for {@code extents}, which are in ascending order of position. */
     public ExtentFetch(ContainerStore store, Scheduler scheduler, List<ChunkExtent> extents) {
         clusterId = store.clusterId();
+        chunkIdentity = BlockChecksums.encodeChunkIdentity(clusterId, extents.getFirst().chunk());
         startPosition = extents.getFirst().position();
         ByteRange range = ByteRange.of(startPosition, extents.getLast().getEndPosition() - startPosition);
         response = store.objects().readAsync(extents.getFirst().chunk().format(), range, scheduler);
@@ -63,7 +65,7 @@ public final class ExtentFetch implements AutoCloseable {
         }
         int[] blockCrc32cs = joiner.addInput(bytes.slice(index, extent.length()));
         ByteBuf entries = bytes.slice(index + extent.length(), blockCrc32cs.length * Integer.BYTES);
-        return new BlockChecksums(clusterId, extent).findMismatch(0, blockCrc32cs, entries) < 0;
+        return new BlockChecksums(chunkIdentity, extent).findMismatch(0, blockCrc32cs, entries) < 0;
     }
 
     private boolean tryDecompressTo(ExtentJoiner joiner, ChunkExtent extent, ByteBuf stored) {

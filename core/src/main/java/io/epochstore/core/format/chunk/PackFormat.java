@@ -1,5 +1,7 @@
 package io.epochstore.core.format.chunk;
 
+import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.layout.BinaryWriter;
 import java.util.List;
 import java.util.UUID;
 
@@ -15,5 +17,23 @@ public final class PackFormat {
             sizeBytes += extent.getEndPosition() - extent.position();
         }
         return sizeBytes;
+    }
+
+    /** Returns what a raw extent takes in a chunk: its data, its index and its entry in the footer. */
+    public static int computeExtentBytes(long segmentId, long startOffset, int length) {
+        return length
+                + Math.ceilDiv(length, ChunkExtent.BLOCK_BYTES) * RawEncoding.INSTANCE.getEntryBytes()
+                + BinaryWriter.computeVarLongBytes(segmentId)
+                + BinaryWriter.computeVarLongBytes(startOffset)
+                + BinaryWriter.computeVarLongBytes(length);
+    }
+
+    /** Returns the size of the pack {@code key} with {@code extentCount} raw extents, whose {@link #computeExtentBytes} sum to {@code extentBytes}. */
+    public static long computePackSize(PackKey key, int extentCount, long extentBytes) {
+        return computeObjectSize(List.of(new ChunkExtent(0, 0, 1, key, 0)))
+                - computeExtentBytes(0, 0, 1)
+                - BinaryWriter.computeVarLongBytes(1)
+                + BinaryWriter.computeVarLongBytes(extentCount)
+                + extentBytes;
     }
 }

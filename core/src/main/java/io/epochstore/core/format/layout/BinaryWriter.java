@@ -1,5 +1,6 @@
 package io.epochstore.core.format.layout;
 
+import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.nio.charset.StandardCharsets;
@@ -60,7 +61,9 @@ public final class BinaryWriter {
 
     /** Writes a non-negative {@code value} in 1 to 9 bytes (unsigned LEB128). */
     public BinaryWriter writeVarLong(long value) {
-        checkArgument(value >= 0, "varint value %s is negative", value);
+        if (value < 0) {
+            throw new IllegalArgumentException("varint value " + value + " is negative");
+        }
         ensureRemaining(MAX_VARINT_BYTES);
         int index = size;
         long remainingBits = value;
@@ -109,7 +112,32 @@ public final class BinaryWriter {
 
     /** Writes the CRC32C of all bytes written so far. */
     public BinaryWriter writeChecksum() {
-        return writeInt(Checksums.computeCrc32c(array, 0, size));
+        return writeInt(computeChecksum());
+    }
+
+    /** Returns the CRC32C of all bytes written so far. */
+    public int computeChecksum() {
+        return Checksums.computeCrc32c(array, 0, size);
+    }
+
+    /** Writes a varint length, then what {@code writeContent} writes to this writer. */
+    public BinaryWriter writeWithLength(Consumer<BinaryWriter> writeContent) {
+        // Most lengths take one byte.
+        int startIndex = writeByte(0).size;
+        writeContent.accept(this);
+        int length = size - startIndex;
+        if (length < 0x80) {
+            array[startIndex - 1] = (byte) length;
+            return this;
+        }
+        byte[] content = Arrays.copyOfRange(array, startIndex, size);
+        size = startIndex - 1;
+        return writeBytes(content);
+    }
+
+    /** Returns how many bytes {@link #writeVarLong} writes for {@code value}. */
+    public static int computeVarLongBytes(long value) {
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
     }
 
     public int getSize() {

@@ -1,5 +1,6 @@
 package io.epochstore.core.format.layout;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Ints;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,19 +13,21 @@ import java.util.function.Function;
  * Each is a varint tag, a varint length and the value. Tags ascend, and never change their meaning.
  */
 public final class TaggedFields {
-    private static final TaggedFields NONE = new TaggedFields(Map.of());
+    private static final TaggedFields NONE = new TaggedFields(new int[0], new BinaryReader[0]);
 
-    private final Map<Integer, BinaryReader> values;
+    private final int[] knownTags;
 
-    private TaggedFields(Map<Integer, BinaryReader> values) {
+    /** Indexed like {@code knownTags}. */
+    private final @Nullable BinaryReader[] values;
+
+    private TaggedFields(int[] knownTags, @Nullable BinaryReader[] values) {
+        this.knownTags = knownTags;
         this.values = values;
     }
 
     /** Appends one field, whose {@code tag} must exceed that of the previous one. */
     public static void writeField(BinaryWriter writer, int tag, Consumer<BinaryWriter> writeValue) {
-        var value = new BinaryWriter();
-        writeValue.accept(value);
-        writer.writeVarInt(tag).writeBytes(value.toByteArray());
+        writer.writeVarInt(tag).writeWithLength(writeValue);
     }
 
     /**
@@ -36,26 +39,33 @@ public final class TaggedFields {
         if (!reader.hasRemaining()) {
             return NONE;
         }
-        Map<Integer, BinaryReader> values = new HashMap<>();
+        var values = new BinaryReader[knownTags.length];
         int previousTag = -1;
         while (reader.hasRemaining()) {
             int tag = reader.readVarInt();
-            reader.check(tag > previousTag, "field tag %s follows tag %s", tag, previousTag);
-            values.put(tag, reader.readSlice(reader.readVarInt()));
-            if (!Ints.contains(knownTags, tag)) {
+            if (tag <= previousTag) {
+                throw reader.newCorruption("field tag " + tag + " follows tag " + previousTag);
+            }
+            BinaryReader value = reader.readSlice(reader.readVarInt());
+            int index = Ints.indexOf(knownTags, tag);
+            if (index < 0) {
                 throw reader.newUnknownTag("field", tag);
             }
+            values[index] = value;
             previousTag = tag;
         }
-        return new TaggedFields(values);
+        return new TaggedFields(knownTags, values);
     }
 
     /** Decodes the field {@code tag}, at most once. {@code readValue} must consume the whole value. */
     public <T> Optional<T> readField(int tag, Function<BinaryReader, T> readValue) {
-        return Optional.ofNullable(values.get(tag)).map(reader -> {
-            T value = readValue.apply(reader);
-            reader.expectEnd();
-            return value;
-        });
+        int index = Ints.indexOf(knownTags, tag);
+        BinaryReader reader = index < 0 ? null : values[index];
+        if (reader == null) {
+            return Optional.empty();
+        }
+        T value = readValue.apply(reader);
+        reader.expectEnd();
+        return Optional.ofNullable(value);
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.core.format.metadata;
 
+import java.util.function.IntFunction;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.table.Row;
@@ -11,11 +12,11 @@ public final class EncodedExtents {
     private final RowCodec codec;
     private final byte[] bytes;
 
-    public EncodedExtents(int containerId, List<ExtentRow> extents) {
+    public EncodedExtents(int containerId, int extentCount, IntFunction<ExtentRow> createExtent) {
         codec = new RowCodec(containerId);
         var writer = new BinaryWriter();
-        for (ExtentRow extent : extents) {
-            Row row = RowCodec.encodeExtent(extent);
+        for (int index = 0; index < extentCount; index++) {
+            Row row = RowCodec.encodeExtent(createExtent.apply(index));
             writer.writeBytes(row.getKey()).writeBytes(row.getValue());
         }
         bytes = writer.toByteArray();

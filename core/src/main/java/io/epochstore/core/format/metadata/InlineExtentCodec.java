@@ -55,20 +55,40 @@ final class InlineExtentCodec {
             }
             long startOffset = reader.readVarLong();
             int length = reader.readVarInt();
-            // The location rejects a sum that has overflowed.
-            var location = new ChunkExtent(segmentId, startOffset, length, pack, endPosition + reader.readVarInt());
+            int position = endPosition + reader.readVarInt();
             long timeMillis = baseTimeMillis + reader.readVarLong();
-            endPosition = location.position() + length;
+            endPosition = position + length;
             if (segmentId >= firstSegmentId) {
+                // The location rejects a sum that has overflowed.
+                var location = new ChunkExtent(segmentId, startOffset, length, pack, position);
                 extents.add(
                         ExtentRow.of(location, RowCodec.readTimeIndex(reader, location.getEndOffset(), timeMillis)));
             } else {
-                for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-                    reader.readVarLong();
-                    reader.readVarLong();
-                }
+                skipEarlierSamples(reader);
             }
         }
         return extents;
+    }
+
+    /** Like {@link #readExtents}, for all segments, but without positions and times. */
+    static List<PackRow.LiveExtent> readLiveExtents(BinaryReader reader) {
+        List<PackRow.LiveExtent> extents = new ArrayList<>(PackRow.INLINE_PAGE_EXTENTS);
+        reader.readVarLong();
+        long segmentId = 0;
+        while (reader.hasRemaining()) {
+            segmentId += reader.readVarLong();
+            extents.add(new PackRow.LiveExtent(segmentId, reader.readVarLong(), reader.readVarInt()));
+            reader.readVarInt();
+            reader.readVarLong();
+            skipEarlierSamples(reader);
+        }
+        return extents;
+    }
+
+    private static void skipEarlierSamples(BinaryReader reader) {
+        for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+            reader.readVarLong();
+            reader.readVarLong();
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.core.format.metadata;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
@@ -159,6 +160,15 @@ public sealed class MetadataView permits MetadataBatch {
 
     public List<Optional<SegmentRow>> getSegments(List<Long> segmentIds) {
         return getAll(segmentIds, Table.SEGMENTS::encodeKey, codec::decodeSegment);
+    }
+
+    /** Like {@link #getSegments}, but passes each row that exists to {@code action} instead of retaining it. Ascending ids are fastest. */
+    public void forEachSegment(List<Long> segmentIds, Consumer<SegmentRow> action) {
+        rows.forEach(Lists.transform(segmentIds, segmentId -> Table.SEGMENTS.encodeKey(segmentId)), row -> {
+            if (row.isPresent()) {
+                action.accept(codec.decodeSegment(row.get()));
+            }
+        });
     }
 
     /** Returns the id of the segment that has {@code name} and is not deleted. */
@@ -375,6 +385,11 @@ public sealed class MetadataView permits MetadataBatch {
     /** Scans all packs by epoch and offset, which is from the oldest to the newest. */
     public Stream<PackRow> scanPacks() {
         return joinPackPages(scanPackPages());
+    }
+
+    /** Scans the pages of all packs, in the order of {@link #scanPacks}. It costs much less if they have inline extents. */
+    public Stream<PackPage> scanLiveExtents() {
+        return rows.scan(getPackHead(), Table.PACKS.getEnd()).map(codec::decodePackPage);
     }
 
     Stream<PackRow> scanPackPages() {

@@ -98,20 +98,11 @@ public record PackRow(
         return storedExtents.size() + inlineExtents.size();
     }
 
-    public long getLiveBytes() {
-        long liveBytes = 0;
-        for (LiveExtent extent : liveExtents()) {
-            liveBytes += extent.length;
-        }
-        return liveBytes;
-    }
-
     /** Returns the bytes of the extents that were truncated, deleted or compacted. The row must cover all segments. */
     public int computeUnreferencedBytes() {
-        List<ChunkExtent> extents = Lists.transform(
-                liveExtents(),
-                live -> new ChunkExtent(live.segmentId, live.startOffset, live.length, key, /* position= */ 0));
-        return extents.isEmpty() ? sizeBytes : Math.max(0, sizeBytes - PackFormat.computeObjectSize(extents));
+        var usage = new PackUsage(key, sizeBytes);
+        liveExtents().forEach(usage::addExtent);
+        return usage.computeUnreferencedBytes();
     }
 
     public boolean coversSegment(long segmentId) {

@@ -1,5 +1,6 @@
 package io.epochstore.core.format.metadata;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.ImmutableLongArray;
@@ -50,9 +51,7 @@ public final class RowCodec {
     }
 
     static byte[] encodeWriterKey(WriterKey key) {
-        UUID writerId = key.writerId();
-        return Table.WRITERS.encodeKey(
-                key.segmentId(), writerId.getMostSignificantBits(), writerId.getLeastSignificantBits());
+        return Table.WRITERS.encodeKey(key.segmentId(), key.writerIdHigh(), key.writerIdLow());
     }
 
     /**
@@ -268,18 +267,24 @@ public final class RowCodec {
     static void writeEarlierSamples(BinaryWriter value, TimeIndex timeIndex) {
         List<TimeIndex.Sample> samples = timeIndex.samples();
         TimeIndex.Sample last = samples.getLast();
-        value.writeList(
-                samples.subList(0, samples.size() - 1),
-                (sample, writer) -> writer.writeVarLong(last.endOffset() - sample.endOffset())
-                        .writeVarLong(last.timeMillis() - sample.timeMillis()));
+        value.writeVarInt(samples.size() - 1);
+        for (int index = 0; index < samples.size() - 1; index++) {
+            TimeIndex.Sample sample = samples.get(index);
+            value.writeVarLong(last.endOffset() - sample.endOffset())
+                    .writeVarLong(last.timeMillis() - sample.timeMillis());
+        }
     }
 
     /** Reads what {@link #writeEarlierSamples} has written, given the last sample. */
     static TimeIndex readTimeIndex(BinaryReader value, long endOffset, long timeMillis) {
-        List<TimeIndex.Sample> samples = new ArrayList<>(value.readList(
-                reader -> new TimeIndex.Sample(endOffset - reader.readVarLong(), timeMillis - reader.readVarLong())));
-        samples.add(new TimeIndex.Sample(endOffset, timeMillis));
-        return new TimeIndex(samples);
+        int earlierCount = value.readVarInt();
+        checkArgument(earlierCount <= value.getRemaining(), "sample count %s exceeds the size of the row", earlierCount);
+        var samples = new TimeIndex.Sample[earlierCount + 1];
+        for (int index = 0; index < earlierCount; index++) {
+            samples[index] = new TimeIndex.Sample(endOffset - value.readVarLong(), timeMillis - value.readVarLong());
+        }
+        samples[earlierCount] = new TimeIndex.Sample(endOffset, timeMillis);
+        return new TimeIndex(List.of(samples));
     }
 
     static byte[] encodeDamagedExtentKey(ExtentRow extent) {
@@ -348,8 +353,7 @@ public final class RowCodec {
                         decodePackKey(key),
                         value.readVarInt(),
                         value.readVarLong(),
-                        value.readList(reader -> new PackRow.LiveExtent(
-                                reader.readVarLong(), reader.readVarLong(), reader.readVarInt())),
+                        value.readList(RowCodec::readLiveExtent),
                         TaggedFields.readFrom(value, PACK_INLINE_EXTENTS_TAG)
                                 .readField(
                                         PACK_INLINE_EXTENTS_TAG,
@@ -358,6 +362,23 @@ public final class RowCodec {
                                 .orElse(List.of()),
                         firstSegmentId,
                         lastSegmentId));
+    }
+
+    PackPage decodePackPage(Row row) {
+        return decodeValue(
+                row,
+                value -> new PackPage(
+                        decodePackKey(row.getKey()),
+                        value.readVarInt(),
+                        value.readVarLong(),
+                        value.readList(RowCodec::readLiveExtent),
+                        TaggedFields.readFrom(value, PACK_INLINE_EXTENTS_TAG)
+                                .readField(PACK_INLINE_EXTENTS_TAG, InlineExtentCodec::readLiveExtents)
+                                .orElse(List.of())));
+    }
+
+    private static PackRow.LiveExtent readLiveExtent(BinaryReader reader) {
+        return new PackRow.LiveExtent(reader.readVarLong(), reader.readVarLong(), reader.readVarInt());
     }
 
     static Row encodeGarbage(GarbageRow garbage) {

@@ -25,6 +25,7 @@ record CompactionPlanner(MetadataView rows, DamageRegistry damage, CompactionSet
     List<CompactionJob> planJobs(PackedSegment packed, Mode mode) {
         return rows.getSegment(packed.getSegmentId())
                 .filter(segment -> !segment.isPurged() && segment.getStoredStartOffset() < packed.getEndOffset())
+                .filter(segment -> mode == Mode.ALL || packed.isDue() || packed.needsEarlyChunk(segment.retention()))
                 .map(segment -> planJobs(segment, packed, mode))
                 .orElse(List.of());
     }
@@ -46,7 +47,7 @@ record CompactionPlanner(MetadataView rows, DamageRegistry damage, CompactionSet
                 .limit(MAX_SCANNED_EXTENTS)
                 .toList();
         boolean includesPartialRun =
-                extents.size() < MAX_SCANNED_EXTENTS && (mode == Mode.ALL || packed.needsPartialChunk());
+                extents.size() < MAX_SCANNED_EXTENTS && (mode == Mode.ALL || packed.needsPartialChunk() || packed.needsEarlyChunk(segment.retention()));
         List<CompactionJob> jobs = new ArrayList<>();
         int firstIndex = 0;
         for (int index = 0; index < extents.size(); index++) {

@@ -1,5 +1,8 @@
 package io.epochstore.core.maintenance.compaction;
 
+import io.epochstore.core.format.metadata.PackUsage;
+import io.epochstore.core.format.metadata.PackPage;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
@@ -32,15 +35,15 @@ record PackSummary(CompactionBacklog backlog, long extentCount, List<PackedSegme
      * @param firstSegmentId if empty, the first segment of the oldest pack
      */
     static PackSummary summarizePacks(
-            Stream<PackRow> packs,
+            Stream<PackPage> pages,
             BiPredicate<PackKey, PackRow.LiveExtent> isExcluded,
             OptionalLong firstSegmentId,
             ScanPermit permit,
             CompactionSettings settings,
             long timeMillis) {
-        PeekingIterator<PackRow> iterator = Iterators.peekingIterator(packs.iterator());
+        PeekingIterator<PackPage> iterator = Iterators.peekingIterator(pages.iterator());
         long firstId = firstSegmentId.orElseGet(() -> iterator.hasNext()
-                ? requireNonNull(iterator.peek()).liveExtents().stream()
+                ? requireNonNull(iterator.peek()).streamExtents()
                         .mapToLong(PackRow.LiveExtent::segmentId)
                         .findFirst()
                         .orElse(0)
@@ -57,29 +60,36 @@ record PackSummary(CompactionBacklog backlog, long extentCount, List<PackedSegme
         long unreferencedBytes = 0;
         long oldestCreateTimeMillis = Long.MAX_VALUE;
         for (; iterator.hasNext(); packCount++) {
-            PackRow pack = requireNonNull(iterator.next());
-            long liveBytes = pack.getLiveBytes();
-            packedBytes += liveBytes;
-            unreferencedBytes += pack.computeUnreferencedBytes();
-            oldestCreateTimeMillis = Math.min(oldestCreateTimeMillis, pack.createTimeMillis());
+            PackPage firstPage = requireNonNull(iterator.peek());
+            var usage = new PackUsage(firstPage.key(), firstPage.sizeBytes());
             // A time in the future came from a wrong clock, and must not keep the pack until then.
-            long ageMillis = Math.abs(timeMillis - pack.createTimeMillis());
-            List<PackRow.LiveExtent> extents = pack.liveExtents();
-            extentCount += extents.size();
-            List<PackedSegment> members = new ArrayList<>(extents.size());
-            for (PackRow.LiveExtent extent : extents) {
-                PackedSegment segment = isExcluded.test(pack.key(), extent)
+            long ageMillis = Math.abs(timeMillis - firstPage.createTimeMillis());
+            List<PackedSegment> members = new ArrayList<>();
+            Consumer<PackRow.LiveExtent> addExtent = extent -> {
+                usage.addExtent(extent);
+                PackedSegment segment = isExcluded.test(firstPage.key(), extent)
                         ? null
                         : page.visitKey((extent.segmentId() - firstId) & Long.MAX_VALUE);
                 if (segment != null) {
                     segment.addExtent(extent, ageMillis);
                     members.add(segment);
                 }
+            };
+            boolean hasInlineExtents = false;
+            while (iterator.hasNext() && requireNonNull(iterator.peek()).key().equals(firstPage.key())) {
+                PackPage packPage = requireNonNull(iterator.next());
+                packPage.storedExtents().forEach(addExtent);
+                packPage.inlineExtents().forEach(addExtent);
+                hasInlineExtents |= !packPage.inlineExtents().isEmpty();
             }
+            extentCount += usage.getExtentCount();
+            packedBytes += usage.getLiveBytes();
+            unreferencedBytes += usage.computeUnreferencedBytes();
+            oldestCreateTimeMillis = Math.min(oldestCreateTimeMillis, firstPage.createTimeMillis());
             // A pack with inline extents is sparse during its merge, which frees it.
-            if (pack.inlineExtents().isEmpty()
+            if (!hasInlineExtents
                     && ageMillis >= settings.minSparsePackAge().toMillis()
-                    && liveBytes < SPARSE_LIVE_FRACTION * pack.sizeBytes()) {
+                    && usage.getLiveBytes() < SPARSE_LIVE_FRACTION * firstPage.sizeBytes()) {
                 sparsePacks.add(members);
             }
         }

@@ -1,5 +1,6 @@
 package io.epochstore.core.maintenance.compaction;
 
+import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.metadata.PackRow;
 import java.time.Duration;
@@ -17,6 +18,7 @@ final class PackedSegment {
     private long ageMillis;
     private long overdueBytes;
     private boolean evictionRequired;
+    private boolean isSelectedEarly;
 
     PackedSegment(long segmentId, CompactionSettings settings) {
         this.segmentId = segmentId;
@@ -38,6 +40,11 @@ final class PackedSegment {
     /** Makes the extents leave their packs although they fill no chunk. */
     void requireEviction() {
         evictionRequired = true;
+    }
+
+    /** Lets the extents leave their packs before these reach their maximum age; see {@link AgeDeadlines}. */
+    void selectEarly() {
+        isSelectedEarly = true;
     }
 
     long getSegmentId() {
@@ -76,12 +83,24 @@ final class PackedSegment {
     }
 
     boolean needsCompaction() {
+        return isDue() || isSelectedEarly;
+    }
+
+    boolean isDue() {
         return fillsChunk() || needsPartialChunk();
     }
 
     /** Returns whether the packed extents are compacted even if they do not fill a chunk. */
     boolean needsPartialChunk() {
         return evictionRequired || ageMillis >= settings.maxPackAge().toMillis() || isFirstChunkDue();
+    }
+
+    /** Returns whether the segment is selected early, and {@code retention} would keep its bytes until their packs are emptied. */
+    boolean needsEarlyChunk(RetentionPolicy retention) {
+        Duration lifetime = settings.maxPackAge().plus(settings.retentionHorizon());
+        return isSelectedEarly
+                && (retention.maxAgeMillis() == 0 || retention.maxAgeMillis() > lifetime.toMillis())
+                && (retention.maxSizeBytes() == 0 || retention.maxSizeBytes() > estimateGrowthBytes(lifetime));
     }
 
     boolean fillsChunkInTime() {

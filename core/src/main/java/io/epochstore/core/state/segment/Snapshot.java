@@ -1,5 +1,6 @@
 package io.epochstore.core.state.segment;
 
+import com.google.common.collect.Ordering;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -115,9 +116,9 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
 
     Map<Long, SegmentState> loadStoredSegments(List<Long> segmentIds) {
         Map<Long, SegmentState> segments = new LinkedHashMap<>();
-        for (Optional<SegmentRow> found : tables.getSegments(segmentIds)) {
-            found.ifPresent(row -> segments.put(row.segmentId(), new SegmentState(row)));
-        }
+        tables.forEachSegment(
+                Ordering.natural().isOrdered(segmentIds) ? segmentIds : Ordering.natural().sortedCopy(segmentIds),
+                row -> segments.put(row.segmentId(), new SegmentState(row)));
         return segments;
     }
 

@@ -145,24 +145,25 @@ record CheckpointPlanner(
     /** Misses the changes in earlier checkpoints that are still unpublished, which costs only space. */
     private Function<SegmentRun, RetentionPolicy> loadPolicies(List<SegmentRun> runs, List<LogHeader> log) {
         List<Long> segmentIds = Lists.transform(runs, SegmentRun::getSegmentId);
-        Map<Long, RetentionPolicy> policies = new HashMap<>();
+        var policies = new SegmentPolicies(segmentIds);
         try {
-            context.readLatest(
-                            versions::getCurrent, version -> version.metadata().getSegments(segmentIds))
-                    .forEach(found -> found.ifPresent(row -> policies.put(row.segmentId(), row.retention())));
+            var _ = context.readLatest(versions::getCurrent, version -> {
+                version.metadata().forEachSegment(segmentIds, row -> policies.putPolicy(row.segmentId(), row.retention()));
+                return version;
+            });
         } catch (CorruptObjectException _) {
             // The upload must go on, since it frees the memory of the log. The publication waits for the table.
         }
         for (LogHeader header : log) {
             for (LogOperation operation : header.getControlOperations()) {
                 if (operation instanceof LogOperation.CreateSegment create) {
-                    policies.put(create.segmentId(), create.retention());
+                    policies.putPolicy(create.segmentId(), create.retention());
                 } else if (operation instanceof LogOperation.SetRetention change) {
-                    policies.put(change.segmentId(), change.retention());
+                    policies.putPolicy(change.segmentId(), change.retention());
                 }
             }
         }
-        return run -> policies.getOrDefault(run.getSegmentId(), RetentionPolicy.KEEP_ALL);
+        return run -> policies.getPolicy(run.getSegmentId());
     }
 
     /** Returns the number of {@link #LIFETIME_BOUNDS} within which {@code policy} truncates a byte. */

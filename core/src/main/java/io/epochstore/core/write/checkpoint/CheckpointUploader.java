@@ -95,17 +95,17 @@ final class CheckpointUploader {
 
     private static DataChunk describeChunk(EpochContext context, UploadedChunk chunk, PlannedChunk planned) {
         List<SegmentRun> runs = planned.runs();
-        List<ExtentRow> extents = new ArrayList<>(runs.size());
-        for (int index = 0; index < runs.size(); index++) {
-            extents.add(ExtentRow.of(chunk.extents().get(index), runs.get(index).createTimeIndex()));
-        }
+        var extents = new EncodedExtents(
+                context.store().containerId(),
+                runs.size(),
+                index -> ExtentRow.of(chunk.extents().get(index), runs.get(index).createTimeIndex()));
         // Unlike a commit time, this does not stay ahead after an error of the store's clock.
         long timeMillis = context.store().getTimeMillis(context.environment().clock());
         return new DataChunk(
                 chunk.key(),
                 chunk.sizeBytes(),
                 timeMillis,
-                new EncodedExtents(context.store().containerId(), extents),
+                extents,
                 planned.isInline(),
                 chunk.abandonedKeys());
     }

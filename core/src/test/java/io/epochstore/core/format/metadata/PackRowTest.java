@@ -1,5 +1,8 @@
 package io.epochstore.core.format.metadata;
 
+import java.util.stream.Stream;
+import io.epochstore.core.format.chunk.PackFormat;
+import io.epochstore.core.format.chunk.ChunkExtent;
 import static io.epochstore.core.format.table.TableFixture.CONTAINER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -68,6 +71,43 @@ class PackRowTest {
             assertThatThrownBy(() -> ChunkReferences.releaseExtents(
                             batch, BucketRecord.createInitial(1), List.of(extents.get(5000)), 5))
                     .hasMessageContaining("does not list");
+        });
+    }
+
+    @Property(tries = 40, seed = "1")
+    void unreferencedBytesAreThoseBeyondAPackOfTheLiveExtents(@ForAll long seed) {
+        var random = new Random(seed);
+        List<ChunkExtent> extents = Stream.generate(() -> new ChunkExtent(
+                        random.nextLong(1L << random.nextInt(62)),
+                        random.nextLong(1L << random.nextInt(62)),
+                        1 + random.nextInt(1 << random.nextInt(20)),
+                        PACK,
+                        0))
+                .limit(1 + random.nextInt(300))
+                .toList();
+        var usage = new PackUsage(PACK, PackFormat.computeObjectSize(extents) + 7);
+        extents.forEach(extent ->
+                usage.addExtent(new PackRow.LiveExtent(extent.segmentId(), extent.startOffset(), extent.length())));
+
+        assertThat(usage.computeUnreferencedBytes()).isEqualTo(7);
+    }
+
+    @Example
+    void lookupOfInlineExtentsSeesEachChangeOfItsBatch() {
+        List<ExtentRow> extents = createExtents(PACK, 4, 1);
+        TableFixture.runScenario(1, TableSettings.DEFAULT, fixture -> {
+            MetadataBatch batch = openBatch(fixture);
+            assertThat(batch.findExtent(1, 0)).isEmpty();
+            batch.listInlinePack(PACK);
+            batch.putInlinePage(PackRow.ofInlinePage(PACK, PACK_BYTES, 0, extents.subList(0, 2)));
+            batch.putInlinePage(PackRow.ofInlinePage(PACK, PACK_BYTES, 0, extents.subList(2, 4)));
+            for (int index : List.of(1, 2, 3, 0)) {
+                assertThat(batch.findExtent(index + 1, 0)).contains(extents.get(index));
+            }
+
+            ChunkReferences.releaseExtents(batch, BucketRecord.createInitial(1), List.of(extents.get(1)), 5);
+
+            assertThat(batch.findExtent(2, 0)).isEmpty();
         });
     }
 
