@@ -1,10 +1,9 @@
 package io.epochstore.core.format.chunk;
 
-import io.epochstore.core.format.layout.ChunkKey;
 import static io.epochstore.core.format.chunk.ChunkExtent.BLOCK_BYTES;
 
 import io.epochstore.core.format.layout.BinaryWriter;
-import io.epochstore.core.format.layout.Checksums;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.UnreadableRangeException;
 import io.netty.buffer.ByteBuf;
@@ -40,7 +39,10 @@ final class BlockChecksums {
     }
 
     static byte[] encodeChunkIdentity(UUID clusterId, ChunkKey chunk) {
-        return new BinaryWriter().writeUuid(clusterId).writeString(chunk.format()).toByteArray();
+        return new BinaryWriter()
+                .writeUuid(clusterId)
+                .writeString(chunk.format())
+                .toByteArray();
     }
 
     /** Returns the CRC32C of each of the {@code blockCount} blocks in the concatenation of {@code slices}. */

@@ -3,7 +3,6 @@ package io.epochstore.core.format.chunk;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.epochstore.core.format.layout.Checksums;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -154,7 +153,8 @@ public final class ChunkBuilder implements AutoCloseable {
     /** Returns a buffer with room for {@code length} bytes. Consecutive ones double in size, so little of them is unused. */
     private ByteBuf prepareCopies(int length) {
         if (copies == null || copies.writableBytes() < length) {
-            int capacity = Math.max(length, copies == null ? 0 : Math.min(MAX_COPY_BUFFER_BYTES, 2 * copies.capacity()));
+            int capacity =
+                    Math.max(length, copies == null ? 0 : Math.min(MAX_COPY_BUFFER_BYTES, 2 * copies.capacity()));
             finishCopies();
             copies = allocator.buffer(capacity, capacity);
         }

@@ -1,7 +1,5 @@
 package io.epochstore.core.format.chunk;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;

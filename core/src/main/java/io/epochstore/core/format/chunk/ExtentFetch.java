@@ -32,7 +32,8 @@ public final class ExtentFetch implements AutoCloseable {
     /** Sends the request for {@code extents}, which are in ascending order of position. */
     public ExtentFetch(ContainerStore store, Scheduler scheduler, List<ChunkExtent> extents) {
         clusterId = store.clusterId();
-        chunkIdentity = BlockChecksums.encodeChunkIdentity(clusterId, extents.getFirst().chunk());
+        chunkIdentity =
+                BlockChecksums.encodeChunkIdentity(clusterId, extents.getFirst().chunk());
         startPosition = extents.getFirst().position();
         ByteRange range = ByteRange.of(startPosition, extents.getLast().getEndPosition() - startPosition);
         response = store.objects().readAsync(extents.getFirst().chunk().format(), range, scheduler);

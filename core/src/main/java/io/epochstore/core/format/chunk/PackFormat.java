@@ -1,7 +1,7 @@
 package io.epochstore.core.format.chunk;
 
-import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.BinaryWriter;
+import io.epochstore.core.format.layout.PackKey;
 import java.util.List;
 import java.util.UUID;
 

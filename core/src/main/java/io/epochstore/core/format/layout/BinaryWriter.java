@@ -1,13 +1,11 @@
 package io.epochstore.core.format.layout;
 
-import java.util.function.Consumer;
-import static com.google.common.base.Preconditions.checkArgument;
-
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Encodes values for {@link BinaryReader} into a growing array. Fixed-width integers are big-endian. Not thread-safe. */
 public final class BinaryWriter {
@@ -91,6 +89,11 @@ public final class BinaryWriter {
         System.arraycopy(bytes, offset, array, size, length);
         size += length;
         return this;
+    }
+
+    /** Writes part of what {@code source} has encoded, without a length. */
+    public BinaryWriter writeRawBytes(BinaryWriter source, int offset, int length) {
+        return writeRawBytes(source.array, offset, length);
     }
 
     /** Writes a varint length, then {@code bytes}. */

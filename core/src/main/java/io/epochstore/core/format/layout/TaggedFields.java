@@ -1,12 +1,10 @@
 package io.epochstore.core.format.layout;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Ints;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The optional fields that follow the positional fields of a record, by which the format grows without a second decoder.

@@ -13,23 +13,28 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the operations of one group commit. Not thread-safe. The caller bounds its size. */
 public final class LogBatch {
     private static final int INITIAL_CAPACITY = 64;
 
-    // One element for each operation, in commit order. A source is a LogOperation, or the AppendColumns of an append.
-    private Object[] sources = new Object[INITIAL_CAPACITY];
+    /** The operations in commit order. Each is encoded when it is added, while its request is in the processor's cache. */
+    private final BinaryWriter encodedOperations = new BinaryWriter(0);
+
+    // One element for each operation, in commit order. Only an append has a source.
+    private @Nullable AppendColumns[] sources = new AppendColumns[INITIAL_CAPACITY];
     private long[] segmentIds = new long[INITIAL_CAPACITY];
-    private long[] offsets = new long[INITIAL_CAPACITY];
-    private int[] sourceIndexes = new int[INITIAL_CAPACITY];
+    private int[] encodedEnds = new int[INITIAL_CAPACITY];
     private int[] payloadPositions = new int[INITIAL_CAPACITY];
+    private int[] payloadLengths = new int[INITIAL_CAPACITY];
     private int size;
 
     /** Adds an operation that has no payload. */
     public void add(LogOperation operation) {
         checkArgument(!(operation instanceof AppendData), "%s needs a payload", operation);
-        addSource(operation, operation.segmentId());
+        LogCodec.writeControlOperation(operation, encodedOperations);
+        addOperation(operation.segmentId());
     }
 
     /**
@@ -40,9 +45,10 @@ public final class LogBatch {
      * @param offset where the segment's previous append in this batch ends, if there is one
      */
     public void addAppend(AppendColumns appends, int index, int payloadPosition, long offset) {
-        int operationIndex = addSource(appends, appends.getSegmentId(index));
-        offsets[operationIndex] = offset;
-        sourceIndexes[operationIndex] = index;
+        LogCodec.writeAppend(appends, index, offset, encodedOperations);
+        int operationIndex = addOperation(appends.getSegmentId(index));
+        sources[operationIndex] = appends;
+        payloadLengths[operationIndex] = appends.getLength(index);
         payloadPositions[operationIndex] = payloadPosition;
     }
 
@@ -61,11 +67,12 @@ public final class LogBatch {
         addAppend(AppendColumns.copyOf(List.of(request)), 0, 0, append.offset());
     }
 
-    private int addSource(Object source, long segmentId) {
+    /** Adds the operation that was encoded last, and returns its index. */
+    private int addOperation(long segmentId) {
         if (size == sources.length) {
             growColumns(2 * size);
         }
-        sources[size] = source;
+        encodedEnds[size] = encodedOperations.getSize();
         segmentIds[size] = segmentId;
         return size++;
     }
@@ -73,8 +80,8 @@ public final class LogBatch {
     private void growColumns(int capacity) {
         sources = Arrays.copyOf(sources, capacity);
         segmentIds = Arrays.copyOf(segmentIds, capacity);
-        offsets = Arrays.copyOf(offsets, capacity);
-        sourceIndexes = Arrays.copyOf(sourceIndexes, capacity);
+        encodedEnds = Arrays.copyOf(encodedEnds, capacity);
+        payloadLengths = Arrays.copyOf(payloadLengths, capacity);
         payloadPositions = Arrays.copyOf(payloadPositions, capacity);
     }
 
@@ -99,20 +106,18 @@ public final class LogBatch {
     }
 
     private void writeOperation(BinaryWriter body, int index) {
-        if (sources[index] instanceof AppendColumns appends) {
-            LogCodec.writeAppend(appends, sourceIndexes[index], offsets[index], body);
-        } else {
-            LogCodec.writeControlOperation((LogOperation) sources[index], body);
-        }
+        int startPosition = index == 0 ? 0 : encodedEnds[index - 1];
+        body.writeRawBytes(encodedOperations, startPosition, encodedEnds[index] - startPosition);
     }
 
     /** Copies in commit order, in which the processor can prefetch the sources. */
     private void copyPayloads(SegmentGroups groups, LogHeader header, ByteBuf chunk) {
         int[] nextPositions = header.copyPayloadPositions();
         for (int index = 0; index < size; index++) {
-            if (sources[index] instanceof AppendColumns appends) {
+            AppendColumns appends = sources[index];
+            if (appends != null) {
                 int groupIndex = groups.getGroupIndex(index);
-                int length = appends.getLength(sourceIndexes[index]);
+                int length = payloadLengths[index];
                 appends.copyPayload(payloadPositions[index], length, chunk, nextPositions[groupIndex]);
                 nextPositions[groupIndex] += length;
             }

@@ -167,6 +167,11 @@ public final class LogHeader {
         return new SegmentList();
     }
 
+    /** Returns the ids of {@link #segments()}. */
+    public long[] copySegmentIds() {
+        return Arrays.copyOfRange(segmentIds, firstSegmentIndex, segmentIds.length);
+    }
+
     public Optional<SegmentOperations> findSegment(long segmentId) {
         int index = filter.mayContain(segmentId)
                 ? Arrays.binarySearch(segmentIds, firstSegmentIndex, segmentIds.length, segmentId)

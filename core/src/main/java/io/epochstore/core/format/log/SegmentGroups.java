@@ -1,13 +1,12 @@
 package io.epochstore.core.format.log;
 
-import java.util.Arrays;
+import io.epochstore.runtime.RadixSort;
 
 /**
  * Groups a batch's operations by ascending segment id, keeping each segment's operations in commit order. Immutable.
- *
- * <p>It is a counting sort of indexes: comparing the operations themselves would miss the processor's cache on each.
  */
 final class SegmentGroups {
+    private final int groupCount;
     private final long[] segmentIds;
     private final int[] groupIndexes;
     private final int[] groupStarts;
@@ -16,25 +15,25 @@ final class SegmentGroups {
     /** Groups the operations whose segments are {@code operationSegmentIds}. */
     SegmentGroups(long[] operationSegmentIds) {
         int operationCount = operationSegmentIds.length;
-        segmentIds = sortDistinct(operationSegmentIds);
+        sortedOperationIndexes = RadixSort.sortIndexes(operationSegmentIds);
+        segmentIds = new long[operationCount];
         groupIndexes = new int[operationCount];
-        groupStarts = new int[segmentIds.length + 1];
-        sortedOperationIndexes = new int[operationCount];
-        for (int index = 0; index < operationCount; index++) {
-            groupIndexes[index] = Arrays.binarySearch(segmentIds, operationSegmentIds[index]);
-            groupStarts[groupIndexes[index]]++;
+        groupStarts = new int[operationCount + 1];
+        int count = 0;
+        for (int rank = 0; rank < operationCount; rank++) {
+            int index = sortedOperationIndexes[rank];
+            if (count == 0 || operationSegmentIds[index] != segmentIds[count - 1]) {
+                segmentIds[count] = operationSegmentIds[index];
+                groupStarts[count++] = rank;
+            }
+            groupIndexes[index] = count - 1;
         }
-        // Each element becomes the end of its group here, and its start in the next loop.
-        for (int groupIndex = 1; groupIndex < groupStarts.length; groupIndex++) {
-            groupStarts[groupIndex] += groupStarts[groupIndex - 1];
-        }
-        for (int index = operationCount - 1; index >= 0; index--) {
-            sortedOperationIndexes[--groupStarts[groupIndexes[index]]] = index;
-        }
+        groupStarts[count] = operationCount;
+        groupCount = count;
     }
 
     int getGroupCount() {
-        return segmentIds.length;
+        return groupCount;
     }
 
     int getGroupIndex(int operationIndex) {
@@ -55,17 +54,5 @@ final class SegmentGroups {
 
     int getOperationIndex(int groupIndex, int indexInGroup) {
         return sortedOperationIndexes[groupStarts[groupIndex] + indexInGroup];
-    }
-
-    private static long[] sortDistinct(long[] values) {
-        long[] sorted = values.clone();
-        Arrays.sort(sorted);
-        int distinctCount = 0;
-        for (long value : sorted) {
-            if (distinctCount == 0 || value != sorted[distinctCount - 1]) {
-                sorted[distinctCount++] = value;
-            }
-        }
-        return Arrays.copyOf(sorted, distinctCount);
     }
 }

@@ -1,11 +1,10 @@
 package io.epochstore.core.format.metadata;
 
-import java.util.function.IntFunction;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.table.Row;
-import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /** Extent rows of one container in their stored encoding, which takes about a third of the heap of their objects. Immutable. */
 public final class EncodedExtents {

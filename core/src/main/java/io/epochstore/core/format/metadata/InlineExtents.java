@@ -1,6 +1,5 @@
 package io.epochstore.core.format.metadata;
 
-import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.table.Row;
 import io.epochstore.core.format.table.TableView;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -52,9 +52,11 @@ public final class InlineExtents {
 
     /** Returns the packs that may have inline extents, in the order of their publication. */
     public List<PackKey> listPacks() {
-        return listedPacks.getOrCompute(_ -> true, () -> rows.get(Table.INLINE_PACKS.encodeKey())
-                .map(row -> decodePackList(codec, row))
-                .orElse(List.of()));
+        return listedPacks.getOrCompute(
+                _ -> true,
+                () -> rows.get(Table.INLINE_PACKS.encodeKey())
+                        .map(row -> decodePackList(codec, row))
+                        .orElse(List.of()));
     }
 
     /** Scans the inline extents of {@code packs} in an inclusive range of segments, by segment id and offset. */
@@ -72,7 +74,8 @@ public final class InlineExtents {
         if (packs.isEmpty()) {
             return List.of();
         }
-        SegmentPages found = latestPages.getOrCompute(known -> known.covers(packs, segmentId), () -> findPages(packs, segmentId));
+        SegmentPages found =
+                latestPages.getOrCompute(known -> known.covers(packs, segmentId), () -> findPages(packs, segmentId));
         List<ExtentRow> extents = new ArrayList<>(packs.size());
         for (Row page : found.pages) {
             extents.addAll(codec.decodeInlineExtents(page, segmentId, segmentId));
@@ -84,13 +87,15 @@ public final class InlineExtents {
 
     private SegmentPages findPages(List<PackKey> packs, long segmentId) {
         // Each scan starts its first load at once, so the packs are read in parallel.
-        List<Iterator<Row>> scans = packs.stream().map(pack -> scanPages(pack, segmentId)).toList();
+        List<Iterator<Row>> scans =
+                packs.stream().map(pack -> scanPages(pack, segmentId)).toList();
         List<Row> pages = new ArrayList<>(packs.size());
         long lastSegmentId = Long.MAX_VALUE;
         for (Iterator<Row> scan : scans) {
             if (scan.hasNext()) {
                 pages.add(scan.next());
-                lastSegmentId = Math.min(lastSegmentId, codec.decodeKeyField(pages.getLast().getKey(), 2));
+                lastSegmentId = Math.min(
+                        lastSegmentId, codec.decodeKeyField(pages.getLast().getKey(), 2));
             }
         }
         return new SegmentPages(packs, segmentId, lastSegmentId, pages);

@@ -1,6 +1,5 @@
 package io.epochstore.core.format.metadata;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -267,8 +267,7 @@ public sealed class MetadataView permits MetadataBatch {
     /** Returns the extent that contains the byte at {@code offset}. */
     public Optional<ExtentRow> findExtent(long segmentId, long offset) {
         return findStoredExtent(segmentId, offset)
-                .or(() -> getInlineExtents()
-                        .listSegmentExtents(segmentId, offset).stream()
+                .or(() -> getInlineExtents().listSegmentExtents(segmentId, offset).stream()
                         .findFirst()
                         .filter(extent -> extent.startOffset() <= offset));
     }
@@ -349,8 +348,7 @@ public sealed class MetadataView permits MetadataBatch {
                 .isPresent();
         Stream<ExtentRow> inline = isFirst
                 ? Stream.empty()
-                : getInlineExtents()
-                        .listSegmentExtents(segmentId, minOffset).stream()
+                : getInlineExtents().listSegmentExtents(segmentId, minOffset).stream()
                         .filter(extent -> extent.getLastCommitTimeMillis() >= timeMillis);
         return Stream.concat(stored.stream(), inline)
                 .mapToLong(extent -> Math.max(minOffset, extent.findOffsetByTime(timeMillis)))

@@ -2,9 +2,6 @@ package io.epochstore.core.format.metadata;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Lists;
-import io.epochstore.core.format.chunk.ChunkExtent;
-import io.epochstore.core.format.chunk.PackFormat;
 import io.epochstore.core.format.layout.PackKey;
 import java.util.ArrayList;
 import java.util.Collection;

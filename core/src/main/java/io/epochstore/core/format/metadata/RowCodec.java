@@ -1,7 +1,7 @@
 package io.epochstore.core.format.metadata;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import io.epochstore.core.format.layout.CorruptObjectException;
+
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Ints;
@@ -15,12 +15,12 @@ import io.epochstore.core.format.chunk.ZstdEncoding;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.TaggedFields;
 import io.epochstore.core.format.table.KeyBound;
 import io.epochstore.core.format.table.Row;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -278,7 +278,8 @@ public final class RowCodec {
     /** Reads what {@link #writeEarlierSamples} has written, given the last sample. */
     static TimeIndex readTimeIndex(BinaryReader value, long endOffset, long timeMillis) {
         int earlierCount = value.readVarInt();
-        checkArgument(earlierCount <= value.getRemaining(), "sample count %s exceeds the size of the row", earlierCount);
+        checkArgument(
+                earlierCount <= value.getRemaining(), "sample count %s exceeds the size of the row", earlierCount);
         var samples = new TimeIndex.Sample[earlierCount + 1];
         for (int index = 0; index < earlierCount; index++) {
             samples[index] = new TimeIndex.Sample(endOffset - value.readVarLong(), timeMillis - value.readVarLong());

@@ -1,14 +1,13 @@
 package io.epochstore.core.format.metadata;
 
-import io.epochstore.core.format.layout.BinaryWriter;
-import io.epochstore.core.format.layout.BinaryReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
+import io.epochstore.core.format.layout.BinaryReader;
+import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.IncompatibleStoreException;
 import io.epochstore.core.format.table.KeyBound;
 import io.epochstore.core.format.table.UserTextRange;
-import java.nio.ByteBuffer;
 import java.util.List;
 
 /** The tables that share the tree, and their key encoding. The prefixes are part of the stored format. */

@@ -3,11 +3,7 @@ package io.epochstore.core.format.table;
 import com.google.common.collect.AbstractIterator;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.CorruptObjectException;
-import io.epochstore.runtime.BinarySearch;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Iterator;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Prefix-compressed sorted rows whose checksum has been verified. Immutable. */

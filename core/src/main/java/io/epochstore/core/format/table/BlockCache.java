@@ -1,7 +1,5 @@
 package io.epochstore.core.format.table;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.epochstore.core.api.HeapShare;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.TableKey;

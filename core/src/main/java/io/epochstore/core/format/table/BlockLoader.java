@@ -1,6 +1,5 @@
 package io.epochstore.core.format.table;
 
-import org.jspecify.annotations.Nullable;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the indexes and blocks of one container through the cache. Thread-safe.

@@ -1,7 +1,5 @@
 package io.epochstore.core.format.table;
 
-import java.util.Arrays;
-
 /**
  * A position between keys, given as a monotone predicate: true for all keys below the position and false for all others.
  *
@@ -19,7 +17,6 @@ public interface KeyBound {
 
     /** Returns the position after all keys that start with {@code prefix}. */
     static KeyBound afterPrefix(byte[] prefix) {
-        return key ->
-                Row.comparePrefixes(key, prefix) <= 0;
+        return key -> Row.comparePrefixes(key, prefix) <= 0;
     }
 }

@@ -1,13 +1,9 @@
 package io.epochstore.core.format.table;
 
 import com.google.common.collect.AbstractIterator;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges sorted sources, and returns for each key only the row or tombstone of the newest source. Not thread-safe. */

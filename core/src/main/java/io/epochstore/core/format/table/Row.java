@@ -1,9 +1,8 @@
 package io.epochstore.core.format.table;
 
-import io.epochstore.core.format.layout.BinaryReader;
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
+import io.epochstore.core.format.layout.BinaryReader;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.epochstore.core.format.table;
 
-import java.util.Optional;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.table.BlockLoader.CacheMode;
 import io.epochstore.core.format.table.BlockLoader.Window;
 import io.epochstore.runtime.Futures;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

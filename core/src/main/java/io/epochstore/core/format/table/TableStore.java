@@ -130,7 +130,8 @@ public final class TableStore {
         }
         List<SortedRun> deeperRuns = SortedRun.groupChunks(plan.deeperChunks());
         Iterator<Row> rows = Iterators.filter(
-                new MergingIterator(sources, /* includesTombstones= */ true), row -> !row.isTombstone() || mayContain(deeperRuns, row.getKey()));
+                new MergingIterator(sources, /* includesTombstones= */ true),
+                row -> !row.isTombstone() || mayContain(deeperRuns, row.getKey()));
         if (!plan.splitKeys().isEmpty()) {
             return writeParts(Iterators.peekingIterator(rows), plan, new ArrayDeque<>(outputKeys));
         }

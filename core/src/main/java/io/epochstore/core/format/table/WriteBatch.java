@@ -1,16 +1,14 @@
 package io.epochstore.core.format.table;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.AbstractIterator;
-import java.util.Iterator;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Sorted changes that become one level-0 chunk. The last change of a key wins. Not thread-safe. */
 public final class WriteBatch {
@@ -66,7 +64,8 @@ public final class WriteBatch {
             @Override
             protected @Nullable Row computeNext() {
                 while (true) {
-                    Map.Entry<byte[], Row> entry = lastKey == null ? rows.ceilingEntry(firstKey) : rows.higherEntry(lastKey);
+                    Map.Entry<byte[], Row> entry =
+                            lastKey == null ? rows.ceilingEntry(firstKey) : rows.higherEntry(lastKey);
                     if (entry == null || !end.isAfter(entry.getKey())) {
                         return endOfData();
                     }

@@ -1,7 +1,7 @@
 package io.epochstore.core.maintenance.compaction;
 
+import io.epochstore.runtime.RadixSort;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -21,16 +21,20 @@ final class AgeDeadlines {
 
     /** Calls {@link PackedSegment#selectEarly} on some of {@code segments}. Of equal ages, the first go first, so that neighbors share GETs. */
     static void selectEarlySegments(List<PackedSegment> segments, Duration maxPackAge) {
-        List<PackedSegment> oldestFirst = segments.stream()
-                .filter(segment -> !segment.isDue() && !segment.fillsChunkInTime())
-                .sorted(Comparator.comparingLong(segment -> -segment.getAgeMillis()))
-                .toList();
-        double segmentsPerMilli = RATE_FACTOR * oldestFirst.size() / maxPackAge.toMillis();
+        List<PackedSegment> slow =
+                segments.stream().filter(segment -> !segment.fillsChunkInTime()).toList();
+        long[] remainingMillis = slow.stream()
+                .mapToLong(segment -> Math.max(0, maxPackAge.toMillis() - segment.getAgeMillis()))
+                .toArray();
+        int[] oldestFirst = RadixSort.sortIndexes(remainingMillis);
+        double segmentsPerMilli = RATE_FACTOR * slow.size() / maxPackAge.toMillis();
         int earlyCount = 0;
-        for (int rank = BURST_SEGMENTS; rank < oldestFirst.size(); rank++) {
-            long remainingMillis = maxPackAge.toMillis() - oldestFirst.get(rank).getAgeMillis();
-            earlyCount = Math.max(earlyCount, rank + 1 - BURST_SEGMENTS - (int) (segmentsPerMilli * remainingMillis));
+        for (int rank = BURST_SEGMENTS; rank < slow.size(); rank++) {
+            int laterCount = BURST_SEGMENTS + (int) (segmentsPerMilli * remainingMillis[oldestFirst[rank]]);
+            earlyCount = Math.max(earlyCount, rank + 1 - laterCount);
         }
-        oldestFirst.subList(0, earlyCount).forEach(PackedSegment::selectEarly);
+        for (int rank = 0; rank < earlyCount; rank++) {
+            slow.get(oldestFirst[rank]).selectEarly();
+        }
     }
 }

@@ -46,8 +46,8 @@ record CompactionPlanner(MetadataView rows, DamageRegistry damage, CompactionSet
                 .takeWhile(extent -> extent.startOffset() < packed.getEndOffset())
                 .limit(MAX_SCANNED_EXTENTS)
                 .toList();
-        boolean includesPartialRun =
-                extents.size() < MAX_SCANNED_EXTENTS && (mode == Mode.ALL || packed.needsPartialChunk() || packed.needsEarlyChunk(segment.retention()));
+        boolean includesPartialRun = extents.size() < MAX_SCANNED_EXTENTS
+                && (mode == Mode.ALL || packed.needsPartialChunk() || packed.needsEarlyChunk(segment.retention()));
         List<CompactionJob> jobs = new ArrayList<>();
         int firstIndex = 0;
         for (int index = 0; index < extents.size(); index++) {

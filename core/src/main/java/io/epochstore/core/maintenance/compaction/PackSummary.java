@@ -1,14 +1,13 @@
 package io.epochstore.core.maintenance.compaction;
 
-import io.epochstore.core.format.metadata.PackUsage;
-import io.epochstore.core.format.metadata.PackPage;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import io.epochstore.core.format.layout.PackKey;
+import io.epochstore.core.format.metadata.PackPage;
 import io.epochstore.core.format.metadata.PackRow;
+import io.epochstore.core.format.metadata.PackUsage;
 import io.epochstore.core.state.segment.KeyPage;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -43,7 +43,8 @@ record PackSummary(CompactionBacklog backlog, long extentCount, List<PackedSegme
             long timeMillis) {
         PeekingIterator<PackPage> iterator = Iterators.peekingIterator(pages.iterator());
         long firstId = firstSegmentId.orElseGet(() -> iterator.hasNext()
-                ? requireNonNull(iterator.peek()).streamExtents()
+                ? requireNonNull(iterator.peek())
+                        .streamExtents()
                         .mapToLong(PackRow.LiveExtent::segmentId)
                         .findFirst()
                         .orElse(0)

@@ -14,6 +14,7 @@ import io.epochstore.core.format.metadata.RowCodec;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.WriterRow;
 import io.epochstore.core.format.table.Row;
+import io.epochstore.runtime.RadixSort;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -111,15 +112,13 @@ public final class ChangedRows {
 
     /** Returns the ids of the log's segments in ascending order. A page has room for two writers of each segment. */
     private List<List<Long>> listSegmentPages() {
-        long[] segmentIds = log.stream()
-                .flatMap(chunk -> chunk.getHeader().segments().stream())
-                .mapToLong(SegmentOperations::segmentId)
-                .sorted()
-                .toArray();
+        long[] sectionIds = Longs.concat(
+                log.stream().map(chunk -> chunk.getHeader().copySegmentIds()).toArray(long[][]::new));
+        long[] segmentIds = new long[sectionIds.length];
         int distinctCount = 0;
-        for (long segmentId : segmentIds) {
-            if (distinctCount == 0 || segmentId != segmentIds[distinctCount - 1]) {
-                segmentIds[distinctCount++] = segmentId;
+        for (int index : RadixSort.sortIndexes(sectionIds)) {
+            if (distinctCount == 0 || sectionIds[index] != segmentIds[distinctCount - 1]) {
+                segmentIds[distinctCount++] = sectionIds[index];
             }
         }
         return Lists.partition(Longs.asList(Arrays.copyOf(segmentIds, distinctCount)), Math.ceilDiv(maxPageSize, 2));

@@ -1,10 +1,10 @@
 package io.epochstore.core.state.segment;
 
-import com.google.common.collect.Ordering;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Ordering;
 import com.google.common.collect.Streams;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.SegmentRule;
@@ -117,7 +117,9 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     Map<Long, SegmentState> loadStoredSegments(List<Long> segmentIds) {
         Map<Long, SegmentState> segments = new LinkedHashMap<>();
         tables.forEachSegment(
-                Ordering.natural().isOrdered(segmentIds) ? segmentIds : Ordering.natural().sortedCopy(segmentIds),
+                Ordering.natural().isOrdered(segmentIds)
+                        ? segmentIds
+                        : Ordering.natural().sortedCopy(segmentIds),
                 row -> segments.put(row.segmentId(), new SegmentState(row)));
         return segments;
     }

@@ -15,10 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -148,7 +146,8 @@ record CheckpointPlanner(
         var policies = new SegmentPolicies(segmentIds);
         try {
             var _ = context.readLatest(versions::getCurrent, version -> {
-                version.metadata().forEachSegment(segmentIds, row -> policies.putPolicy(row.segmentId(), row.retention()));
+                version.metadata()
+                        .forEachSegment(segmentIds, row -> policies.putPolicy(row.segmentId(), row.retention()));
                 return version;
             });
         } catch (CorruptObjectException _) {

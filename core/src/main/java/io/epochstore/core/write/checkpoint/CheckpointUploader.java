@@ -98,15 +98,11 @@ final class CheckpointUploader {
         var extents = new EncodedExtents(
                 context.store().containerId(),
                 runs.size(),
-                index -> ExtentRow.of(chunk.extents().get(index), runs.get(index).createTimeIndex()));
+                index ->
+                        ExtentRow.of(chunk.extents().get(index), runs.get(index).createTimeIndex()));
         // Unlike a commit time, this does not stay ahead after an error of the store's clock.
         long timeMillis = context.store().getTimeMillis(context.environment().clock());
         return new DataChunk(
-                chunk.key(),
-                chunk.sizeBytes(),
-                timeMillis,
-                extents,
-                planned.isInline(),
-                chunk.abandonedKeys());
+                chunk.key(), chunk.sizeBytes(), timeMillis, extents, planned.isInline(), chunk.abandonedKeys());
     }
 }

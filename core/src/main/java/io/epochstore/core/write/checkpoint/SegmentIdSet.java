@@ -1,9 +1,7 @@
 package io.epochstore.core.write.checkpoint;
 
 import io.epochstore.core.format.log.LogHeader;
-import io.epochstore.core.format.log.SegmentOperations;
 import java.util.Arrays;
-import java.util.List;
 
 /** The distinct segments of some log chunks. Immutable. */
 final class SegmentIdSet {
@@ -20,16 +18,16 @@ final class SegmentIdSet {
     }
 
     SegmentIdSet withSegmentsOf(LogHeader header) {
-        List<SegmentOperations> sections = header.segments();
-        long[] merged = new long[sortedIds.length + sections.size()];
+        long[] addedIds = header.copySegmentIds();
+        long[] merged = new long[sortedIds.length + addedIds.length];
         int size = 0;
         int index = 0;
-        for (SegmentOperations section : sections) {
-            while (index < sortedIds.length && sortedIds[index] < section.segmentId()) {
+        for (long segmentId : addedIds) {
+            while (index < sortedIds.length && sortedIds[index] < segmentId) {
                 merged[size++] = sortedIds[index++];
             }
-            if (index == sortedIds.length || sortedIds[index] != section.segmentId()) {
-                merged[size++] = section.segmentId();
+            if (index == sortedIds.length || sortedIds[index] != segmentId) {
+                merged[size++] = segmentId;
             }
         }
         int remainingCount = sortedIds.length - index;

@@ -5,17 +5,16 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.TimeIndex;
+import io.epochstore.runtime.RadixSort;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 
 /** Consecutive bytes of one segment, as the sections of log chunks that hold them. Immutable once it is returned. */
 final class SegmentRun implements DirectChunkPolicy.Run {
     private final SegmentOffset start;
-    private final List<SegmentOperations> sections = new ArrayList<>();
+    private final List<SegmentOperations> sections = new ArrayList<>(4);
     private int length;
 
     private SegmentRun(SegmentOperations first) {
@@ -29,25 +28,27 @@ final class SegmentRun implements DirectChunkPolicy.Run {
      */
     static List<SegmentRun> groupBySegment(
             List<LogHeader> log, Function<LogHeader, List<SegmentOperations>> getSections) {
-        List<SegmentRun> sorted = new ArrayList<>();
-        Map<Long, SegmentRun> runs = new HashMap<>();
-        for (LogHeader header : log) {
-            for (SegmentOperations section : getSections.apply(header)) {
-                if (section.payloadLength() == 0) {
-                    continue;
-                }
-                SegmentRun run = runs.get(section.segmentId());
-                if (run == null || section.startOffset() > run.start.offset() + run.length) {
-                    sorted.add(new SegmentRun(section));
-                    runs.put(section.segmentId(), sorted.getLast());
-                } else {
-                    run.addSection(section);
-                }
+        List<SegmentOperations> sections = new ArrayList<>();
+        log.forEach(header -> sections.addAll(getSections.apply(header)));
+        long[] segmentIds = new long[sections.size()];
+        Arrays.setAll(segmentIds, index -> sections.get(index).segmentId());
+        List<SegmentRun> runs = new ArrayList<>();
+        SegmentRun run = null;
+        for (int index : RadixSort.sortIndexes(segmentIds)) {
+            SegmentOperations section = sections.get(index);
+            if (section.payloadLength() == 0) {
+                continue;
+            }
+            if (run == null
+                    || section.segmentId() != run.getSegmentId()
+                    || section.startOffset() > run.start.offset() + run.length) {
+                run = new SegmentRun(section);
+                runs.add(run);
+            } else {
+                run.addSection(section);
             }
         }
-
-        sorted.sort(Comparator.comparingLong(run -> run.start.segmentId()));
-        return sorted;
+        return runs;
     }
 
     SegmentOffset getStart() {

@@ -58,7 +58,7 @@ public final class CommandProcessor {
         this.state = state;
         this.log = log;
         rows = new CachedRows(
-context.store().containerId(),
+                context.store().containerId(),
                 settings.cachedRowCount(),
                 context.environment().random().nextLong(),
                 rowBudget.openShare(() -> context.executor().execute(this::processQueue)));

@@ -1,13 +1,12 @@
 package io.epochstore.core.format.metadata;
 
-import java.util.stream.Stream;
-import io.epochstore.core.format.chunk.PackFormat;
-import io.epochstore.core.format.chunk.ChunkExtent;
 import static io.epochstore.core.format.table.TableFixture.CONTAINER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import io.epochstore.core.format.chunk.ChunkExtent;
+import io.epochstore.core.format.chunk.PackFormat;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.table.TableFixture;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;

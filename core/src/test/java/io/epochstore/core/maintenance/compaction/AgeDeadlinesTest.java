@@ -36,7 +36,9 @@ class AgeDeadlinesTest {
         segment.selectEarly();
 
         assertThat(segment.needsEarlyChunk(RetentionPolicy.KEEP_ALL)).isTrue();
-        assertThat(segment.needsEarlyChunk(new RetentionPolicy(Duration.ofMinutes(45).toMillis(), 0))).isFalse();
+        assertThat(segment.needsEarlyChunk(
+                        new RetentionPolicy(Duration.ofMinutes(45).toMillis(), 0)))
+                .isFalse();
         assertThat(segment.needsEarlyChunk(new RetentionPolicy(0, 1500))).isFalse();
     }
 
@@ -60,7 +62,8 @@ class AgeDeadlinesTest {
     private static PackedSegment createSegment(long segmentId, int ageMinutes) {
         var segment = new PackedSegment(segmentId, SETTINGS);
         segment.addExtent(
-                new PackRow.LiveExtent(segmentId, 0, 1000), Duration.ofMinutes(ageMinutes).toMillis());
+                new PackRow.LiveExtent(segmentId, 0, 1000),
+                Duration.ofMinutes(ageMinutes).toMillis());
         return segment;
     }
 
