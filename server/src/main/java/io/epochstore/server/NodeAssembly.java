@@ -315,6 +315,7 @@ public final class NodeAssembly {
                     .addAllProbes(probes.getResults())
                     .setWrongReads(reads.hasWrongReads())
                     .setMaxAppendLatencyMillis(host.getMetrics().getRecentMaxAppendMillis())
+                    .setCommits(host.summarizeCommits())
                     .addAllContainers(host.sampleContainers());
             clients.fillHeartbeat(heartbeat);
             return heartbeat;

@@ -43,8 +43,8 @@ public record ContainerStatus(
         TERMINATED
     }
 
-    /** Cumulative counters of committed appends and of bytes delivered to readers. */
-    public record Load(long appendCount, long appendedBytes, long readBytes) {}
+    /** Cumulative counters of committed appends and of bytes delivered to readers, and the latency of the latest commit. */
+    public record Load(long appendCount, long appendedBytes, long readBytes, long latestCommitMillis) {}
 
     /**
      * Work that remains for checkpoints, compaction and collection.

@@ -236,7 +236,10 @@ class AppendTest {
             }
             cluster.sleepMillis(600_000);
             assertThat(container.getStatus().hint().logOffset() - firstSlot).isBetween(20L, 22L);
-            assertThat(container.getStatus().load()).isEqualTo(new ContainerStatus.Load(200, 200, 0));
+            assertThat(container.getStatus().load())
+                    .usingRecursiveComparison()
+                    .ignoringFields("latestCommitMillis")
+                    .isEqualTo(new ContainerStatus.Load(200, 200, 0, 0));
         });
     }
 

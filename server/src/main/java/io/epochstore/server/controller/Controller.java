@@ -9,6 +9,7 @@ import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.health.CapacityEstimator;
 import io.epochstore.server.health.HealthPolicy;
 import io.epochstore.server.heartbeat.PeerHealth;
 import io.epochstore.server.placement.ContainerPlacement;
@@ -45,6 +46,7 @@ final class Controller {
     private final MembershipPolicy membership = new MembershipPolicy();
     private final Election election = new Election(membership);
 
+    private final CapacityEstimator capacities = new CapacityEstimator();
     private final ContainerReports reports = new ContainerReports();
     private final StallPolicy stalls = new StallPolicy(reports);
     private final ClientPathCheck clientPaths = new ClientPathCheck(reports);
@@ -90,7 +92,7 @@ final class Controller {
         long nowNanos = cluster.nowNanos();
         Assignment.Builder next = view.assignment().toBuilder().setController(self);
         membership.updateMembers(next, cluster);
-        var members = new LiveMembers(next, membership, cluster);
+        var members = new LiveMembers(next, membership, capacities, cluster);
         boolean coldStartPending = isColdStartPending(view, members, nowNanos);
         boolean recoveryDue =
                 !coldStartPending && weightRecovery.pollInterval(HealthPolicy.RECOVERY_INTERVAL, nowNanos);
@@ -100,7 +102,8 @@ final class Controller {
 
         // The check of a settled cluster may have changed the healths.
         membership.updateMembers(next, cluster);
-        return planContainers(next, new LiveMembers(next, membership, cluster), cluster, coldStartPending, recoveryDue);
+        return planContainers(
+                next, new LiveMembers(next, membership, capacities, cluster), cluster, coldStartPending, recoveryDue);
     }
 
     /** Records when the latest process registered. This member may call it before it has sent a heartbeat. */

@@ -60,7 +60,19 @@ final class DecisionLogger {
     }
 
     private static void logWeightReduction(MemberEntry previous, MemberEntry current, Observation cluster) {
-        if (current.getWeightReductionPercent() > previous.getWeightReductionPercent()) {
+        long limit = current.getLoadLimitBytesPerSecond();
+        long previousLimit = previous.getLoadLimitBytesPerSecond();
+        if (limit > 0 && (previousLimit == 0 || limit < previousLimit)) {
+            PeerHealth health = cluster.getHealth(current);
+            LOG.info(
+                    "Node {} is saturated: its commits take {} ms, and it completes {} of a load of {} kB/s. Its limit is {} kB/s, a weight of {}%",
+                    current.getMember().getNodeId(),
+                    health.heartbeat().getCommits().getSustainedDelayMillis(),
+                    health.heartbeat().getCommits().getThroughputBytesPerSecond() / 1000,
+                    health.getLoadBytesPerSecond() / 1000,
+                    limit / 1000,
+                    MemberHealth.readFrom(current).weightPercent());
+        } else if (current.getWeightReductionPercent() > previous.getWeightReductionPercent()) {
             LOG.info(
                     "Node {} has a capacity weight of {}%. Its probes take: {}",
                     current.getMember().getNodeId(),

@@ -9,6 +9,7 @@ import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.controller.MemberStateMachine.Suspicion;
+import io.epochstore.server.health.CapacityEstimator;
 import io.epochstore.server.health.HealthPolicy;
 import io.epochstore.server.health.MemberHealth;
 import io.epochstore.server.health.ProbeComparison;
@@ -34,6 +35,8 @@ final class LiveMembers {
     private final Observation cluster;
     private final MembershipPolicy membership;
     private final ProbeComparison probes;
+    private final CapacityEstimator capacities;
+    private final Set<Long> saturatedMembers;
     private final Map<Long, MemberEntry.Builder> entries = new LinkedHashMap<>();
     private final Set<Long> suspects = new HashSet<>();
     private final Map<Long, Exclusion> faultsByMember = new HashMap<>();
@@ -48,7 +51,9 @@ final class LiveMembers {
     private final Set<Long> reportedMembers;
 
     /** Creates a view of the members of {@code next}, whose entries it changes. */
-    LiveMembers(Assignment.Builder next, MembershipPolicy membership, Observation cluster) {
+    LiveMembers(
+            Assignment.Builder next, MembershipPolicy membership, CapacityEstimator capacities, Observation cluster) {
+        this.capacities = capacities;
         this.cluster = cluster;
         this.membership = membership;
         this.probes = cluster.compareProbes();
@@ -57,6 +62,8 @@ final class LiveMembers {
                 entries.put(entry.getMember().getIncarnation(), entry);
             }
         }
+        this.saturatedMembers =
+                capacities.findSaturatedMembers(entries.keySet(), cluster::getHealth, cluster.nowNanos());
         var credentials = new BitSet();
         entries.keySet().forEach(member -> credentials.or(getCredentials(member)));
         this.refusingMembers = selectMembers(member ->
@@ -104,7 +111,7 @@ final class LiveMembers {
 
     /** Returns whether the clients of {@code member} may have queued appends, which a new owner would receive at once. */
     boolean mayHaveBacklog(long member) {
-        return cluster.getHealth(member).isCongested() || isSlow(member);
+        return cluster.getHealth(member).isCongested() || isSlow(member) || saturatedMembers.contains(member);
     }
 
     /** Returns the other members that can take the containers of {@code member}. */
@@ -148,6 +155,10 @@ final class LiveMembers {
 
     /** Starts the backoff of {@code member}. If {@code mayExclude}, a stall that follows a recent one excludes the member. */
     void recordStall(long member, boolean mayExclude) {
+        // The load explains the stall of a saturated member, and its limit removes that cause.
+        if (saturatedMembers.contains(member)) {
+            return;
+        }
         recordFault(member, Exclusion.STALLED, mayExclude && getState(member).hasStalledRecently(cluster.nowNanos()));
     }
 
@@ -183,21 +194,28 @@ final class LiveMembers {
         Set<String> nodeIds = entries.values().stream()
                 .map(entry -> entry.getMember().getNodeId())
                 .collect(Collectors.toSet());
+        Set<Long> overloadedMembers = new HashSet<>(saturatedMembers);
         HealthPolicy.planHealth(inputs, membership.countFailedNodes(nodeIds, cluster.nowNanos()), recoveryDue)
                 .forEach((member, health) -> {
                     if (getHealth(member).isExcluded() && !health.isExcluded()) {
                         readmittedMembers.add(member);
+                    } else if (!getHealth(member).isExcluded() && health.exclusion() == Exclusion.SLOW) {
+                        // Its probes will succeed once it is idle, also if its load was the cause.
+                        overloadedMembers.add(member);
                     }
                     health.writeTo(getEntry(member))
                             .setSuspected(suspects.contains(member)
                                     || getState(member).mayFailCommits(member, cluster.nowNanos()));
                 });
+        capacities.updateLimits(entries.values(), overloadedMembers, cluster::getHealth, cluster.nowNanos());
     }
 
     /** A new controller has no heartbeats yet, which must not turn a drain into a failover. */
     private int computeScorePercent(long member) {
         PeerHealth health = cluster.getHealth(member);
-        return health.isAlive() || !isDraining(member) ? probes.computeScorePercent(health) : MemberHealth.FULL_PERCENT;
+        return health.isAlive() || !isDraining(member)
+                ? probes.computeScorePercent(health, capacities.getDelayLimitMillis())
+                : MemberHealth.FULL_PERCENT;
     }
 
     private Exclusion findFault(long member) {
@@ -274,6 +292,9 @@ final class LiveMembers {
         PeerHealth health = cluster.getHealth(member);
         if (suspects.contains(member) || getState(member).isInBackoffAfterStall(member, cluster.nowNanos())) {
             return Availability.STALLED;
+        }
+        if (saturatedMembers.contains(member)) {
+            return Availability.SATURATED;
         }
         if (!cluster.reachesZooKeeper(member)
                 || (getState(member).isInBackoff(member, cluster.nowNanos()) && !readmittedMembers.contains(member))

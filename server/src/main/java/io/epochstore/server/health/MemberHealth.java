@@ -38,6 +38,12 @@ public record MemberHealth(int weightPercent, Exclusion exclusion) {
         return isExcluded() ? CaseFormat.UPPER_UNDERSCORE.to(CaseFormat.LOWER_HYPHEN, exclusion.name()) : "";
     }
 
+    /** Returns this health with at most {@code maxWeight}, a fraction that is rounded to a positive step. */
+    MemberHealth limitWeight(double maxWeight) {
+        int stepCount = (int) Math.max(1, Math.round(maxWeight * FULL_PERCENT / STEP_PERCENT));
+        return withWeightPercent(Math.min(weightPercent, stepCount * STEP_PERCENT));
+    }
+
     MemberHealth withWeightPercent(int percent) {
         return new MemberHealth(percent, exclusion);
     }

@@ -53,14 +53,20 @@ public final class ProbeComparison {
                 .orElse(0);
     }
 
-    /** Returns the weight that the worst probe of {@code member} supports, or 0 if it has no heartbeat. */
-    public int computeScorePercent(PeerHealth member) {
+    /**
+     * Returns the weight that the worst probe of {@code member} supports, or 0 if it has no heartbeat.
+     *
+     * @param queueLimitMillis a transfer may take this long in any case, since it waits behind the backlog of a shared fault
+     */
+    public int computeScorePercent(PeerHealth member, double queueLimitMillis) {
         // Transfers share the event loops and the network. While those are overloaded everywhere, any member may be the
         // slowest.
         boolean overloaded = !sharedFaults.isEmpty();
         double score = member.heartbeat().getProbesList().stream()
                 .filter(result -> !overloaded || result.getKind() == ProbeResult.Kind.SCHEDULING)
-                .mapToDouble(result -> computeLimitMillis(result.getKind(), member)
+                .mapToDouble(result -> Math.max(
+                                computeLimitMillis(result.getKind(), member),
+                                result.getKind() == ProbeResult.Kind.SCHEDULING ? 0 : queueLimitMillis)
                         / (double) Math.max(1, result.getSustainedMillis()))
                 .reduce(member.isAlive() ? 1 : 0, Math::min);
         int stepCount = (int) (score * MemberHealth.FULL_PERCENT / MemberHealth.STEP_PERCENT);

@@ -161,6 +161,7 @@ final class StreamMonitor {
                 .clearSequence()
                 .clearMaxAppendLatencyMillis()
                 .clearReceivesAppends()
+                .clearCommits()
                 .clearProbes();
         for (HostedContainer.Builder container : states.getContainersBuilderList()) {
             container

@@ -9,6 +9,7 @@ import io.epochstore.protocol.v1.DamageReport;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.TakeoverReport;
 import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.CommitSummary;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.EpochPosition;
 import io.epochstore.protocol.v1.peer.HandOffResponse;
@@ -20,6 +21,7 @@ import io.epochstore.server.assignment.EpochPositions;
 import io.epochstore.server.heartbeat.PeerHealth;
 import io.epochstore.server.metrics.NodeMetrics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +60,9 @@ public final class ContainerHost implements AutoCloseable {
 
     private final DiscardedRoutes discardedRoutes = new DiscardedRoutes();
 
+    /** Confined to the cluster agent's thread. */
+    private final CommitMeter commitMeter;
+
     /** Confined to the coordinator's thread. */
     private Assignment appliedAssignment;
 
@@ -78,6 +83,7 @@ public final class ContainerHost implements AutoCloseable {
         this.metrics = context.metrics();
         this.containerFactory = context.factory();
         this.context = context;
+        this.commitMeter = new CommitMeter(context.clock().nanoTime());
         this.containerCount = context.coordinator().getView().assignment().getContainersCount();
         this.appliedAssignment = context.coordinator().getView().assignment();
         context.coordinator().addListener(view -> applyAssignment(view, context.routingTable()));
@@ -106,6 +112,7 @@ public final class ContainerHost implements AutoCloseable {
     public void onTick(Duration interval) {
         containerFactory.recordWallClock();
         boolean anyOpened = false;
+        List<CommitMeter.Sample> samples = new ArrayList<>();
         for (HostedEntry entry : hosted.values()) {
             ContainerSupervisor supervisor = entry.supervisor();
             Optional<ContainerStatus> status = supervisor
@@ -115,10 +122,16 @@ public final class ContainerHost implements AutoCloseable {
             if (status.isPresent()) {
                 anyOpened |= entry.progress()
                         .recordServing(status.get().hint(), status.get().commitPending(), interval);
+                supervisor
+                        .getInstance()
+                        .flatMap(instance -> instance.sampleCommits(
+                                status.get(), entry.progress().getWaitMillis()))
+                        .ifPresent(samples::add);
             } else {
                 entry.progress().recordNotServing(supervisor.mustServe(), interval);
             }
         }
+        commitMeter.recordTick(samples, context.clock().nanoTime());
         if (anyOpened) {
             hosted.values().forEach(entry -> entry.progress().recordOtherTakeover());
         }
@@ -130,6 +143,11 @@ public final class ContainerHost implements AutoCloseable {
             stalledCount = count;
             stateListeners.forEach(Runnable::run);
         }
+    }
+
+    /** Confined to the thread that calls {@link #onTick}. */
+    public CommitSummary summarizeCommits() {
+        return commitMeter.summarizeTicks();
     }
 
     public int getContainerCount() {

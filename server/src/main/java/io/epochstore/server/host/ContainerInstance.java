@@ -21,6 +21,7 @@ final class ContainerInstance {
     private final long restoreCount;
     private final RateMeter loadMeter;
     private final RateMeter appendMeter;
+    private ContainerStatus.Load sampledLoad = new ContainerStatus.Load(0, 0, 0, 0);
 
     /** Starts from the previous owner's load, so that a container does not appear idle after a move. */
     ContainerInstance(Container container, long restoreCount, long initialLoadBytesPerSecond, Clock clock) {
@@ -57,10 +58,24 @@ final class ContainerInstance {
 
     long sampleLoad(ContainerStatus status) {
         sampleAppendRate(status);
-        ContainerStatus.Load load = status.load();
-        return loadMeter.sampleRate(load.appendedBytes()
-                + APPEND_OVERHEAD_BYTES * load.appendCount()
-                + load.readBytes() / READ_COST_DIVISOR);
+        return loadMeter.sampleRate(computeLoadBytes(status.load()));
+    }
+
+    /** Returns what the container has done since the previous call, if it has committed or waits for {@code waitMillis}. Confined to one thread. */
+    Optional<CommitMeter.Sample> sampleCommits(ContainerStatus status, long waitMillis) {
+        ContainerStatus.Load previous = sampledLoad;
+        sampledLoad = status.load();
+        boolean committed = sampledLoad.appendCount() > previous.appendCount();
+        return committed || status.commitPending()
+                ? Optional.of(new CommitMeter.Sample(
+                        Math.max(sampledLoad.latestCommitMillis(), waitMillis),
+                        computeLoadBytes(sampledLoad) - computeLoadBytes(previous),
+                        committed))
+                : Optional.empty();
+    }
+
+    private static long computeLoadBytes(ContainerStatus.Load load) {
+        return load.appendedBytes() + APPEND_OVERHEAD_BYTES * load.appendCount() + load.readBytes() / READ_COST_DIVISOR;
     }
 
     long sampleAppendRate(ContainerStatus status) {

@@ -8,6 +8,8 @@ public enum Availability {
     CONGESTED,
     /** Keeps its containers, is not balanced, and receives more only if no member is accepting or congested. */
     DEGRADED,
+    /** As {@link #DEGRADED}, but its queue grows, so the containers beyond its weight fail over. */
+    SATURATED,
     /** As {@link #DEGRADED}, but a container has just stalled there, so it receives only those that have no owner. */
     STALLED,
     /** Hands off its containers and receives none. */

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * cycle. Inside the band nothing moves, which absorbs measurement noise.
  */
 final class LoadBalancer {
-    private static final double OVERLOAD_RATIO = 1.25;
+    static final double OVERLOAD_RATIO = 1.25;
     private static final double UNDERLOAD_RATIO = 0.65;
 
     /** The destination must end this share of the mean below the source's former load. */

@@ -113,6 +113,11 @@ final class MemberLoad {
                 .toList();
     }
 
+    /** Returns the containers that are not being handed to this member, by descending load. */
+    List<ContainerPlacement> getSettledContainers() {
+        return containers.stream().filter(container -> !container.isMoving()).toList();
+    }
+
     void add(ContainerPlacement container) {
         containers.add(container);
         load += container.load();

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Computes the next placement of containers: failover first, then drain, then balancing. */
+/** Computes the next placement of containers: failover first, then the excess of saturated members, then drain, then balancing. */
 public final class Placement {
     /** Bounds the concurrent prefetches of one member, so that they do not lengthen each other's stall. */
     static final int MAX_INCOMING_HANDOFFS = 8;
@@ -36,6 +36,8 @@ public final class Placement {
 
     private final Map<Integer, List<MemberLoad>> destinationsByFormat = new HashMap<>();
 
+    private final double totalLoad;
+
     /** The load that a destination of weight 1 has once all are balanced. Infinite if there is no destination. */
     private final double meanLoad;
 
@@ -46,7 +48,8 @@ public final class Placement {
                 loads.put(member, new MemberLoad(member, placement));
             }
         });
-        this.meanLoad = current.stream().mapToDouble(ContainerPlacement::load).sum()
+        this.totalLoad = current.stream().mapToDouble(ContainerPlacement::load).sum();
+        this.meanLoad = totalLoad
                 / getDestinations(ANY_FORMAT).stream()
                         .mapToDouble(MemberLoad::getWeight)
                         .sum();
@@ -69,7 +72,7 @@ public final class Placement {
 
     /**
      * Returns {@code current} with new owners for the containers that have no live one, and new handoff targets. A
-     * live owner loses a container only through a handoff.
+     * live owner loses a container only through a handoff, unless it is saturated.
      *
      * @param current indexed by container id
      * @param liveMembers every member that is not failed
@@ -79,6 +82,7 @@ public final class Placement {
         var placement = new Placement(current, liveMembers);
         if (!placement.loads.isEmpty()) {
             boolean assigned = placement.assignUnownedContainers();
+            assigned |= placement.shedExcessLoad();
             placement.drainMembers();
             // A container that this round assigned is not open yet, so it cannot be handed off.
             if (!assigned) {
@@ -118,6 +122,34 @@ public final class Placement {
             addToMember(container.withOwner(destination.getMember()), destination);
         }
         return true;
+    }
+
+    /** A handoff would wait for the member's queue, so its largest containers fail over, as long as another member has room. */
+    private boolean shedExcessLoad() {
+        boolean shed = false;
+        for (MemberLoad source : loads.values()) {
+            if (source.getAvailability() != Availability.SATURATED) {
+                continue;
+            }
+            penalizeColdMembers();
+            // The mean leaves out the source, which is no destination.
+            double balancedLoad = totalLoad / (totalLoad / meanLoad + source.getWeight());
+            for (ContainerPlacement container : source.getSettledContainers().stream()
+                    .filter(this::hasDestination)
+                    .toList()) {
+                if (source.getMeasuredLoad() <= balancedLoad) {
+                    break;
+                }
+                MemberLoad destination = selectDestination(container);
+                if (destination.getAvailability().isDestination()
+                        && destination.getLoadWith(container.load()) <= LoadBalancer.OVERLOAD_RATIO * meanLoad) {
+                    source.remove(container);
+                    addToMember(container.withOwner(destination.getMember()), destination);
+                    shed = true;
+                }
+            }
+        }
+        return shed;
     }
 
     /** A new process has the least load and the slowest takeovers. It gets no larger share of a failover than a warm one. */

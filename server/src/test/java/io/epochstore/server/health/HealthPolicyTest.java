@@ -90,11 +90,11 @@ class HealthPolicyTest {
         PeerHealth fast = createMember(20, 30, 0);
         PeerHealth slowOnce = createMember(20, 2_000, 0);
 
-        assertThat(new ProbeComparison(List.of(slow, fast, fast)).computeScorePercent(slow))
+        assertThat(new ProbeComparison(List.of(slow, fast, fast)).computeScorePercent(slow, 0))
                 .isEqualTo(20);
-        assertThat(new ProbeComparison(List.of(slowOnce, fast, fast)).computeScorePercent(slowOnce))
+        assertThat(new ProbeComparison(List.of(slowOnce, fast, fast)).computeScorePercent(slowOnce, 0))
                 .isEqualTo(100);
-        assertThat(new ProbeComparison(List.of(slow, slowOnce, fast)).computeScorePercent(slow))
+        assertThat(new ProbeComparison(List.of(slow, slowOnce, fast)).computeScorePercent(slow, 0))
                 .isEqualTo(100);
     }
 
@@ -107,7 +107,7 @@ class HealthPolicyTest {
         PeerHealth slow = addSlowPeerProbe.apply(createMember(10_000, 10_000, 0));
         PeerHealth fast = addSlowPeerProbe.apply(createMember(20, 30, 0));
 
-        assertThat(new ProbeComparison(List.of(slow, fast, fast)).computeScorePercent(slow))
+        assertThat(new ProbeComparison(List.of(slow, fast, fast)).computeScorePercent(slow, 0))
                 .isEqualTo(100);
     }
 
@@ -116,7 +116,7 @@ class HealthPolicyTest {
         PeerHealth busy = createMember(1_200, 1_200, 400_000_000);
         PeerHealth idle = createMember(20, 30, 0);
 
-        assertThat(new ProbeComparison(List.of(busy, idle, idle)).computeScorePercent(busy))
+        assertThat(new ProbeComparison(List.of(busy, idle, idle)).computeScorePercent(busy, 0))
                 .isEqualTo(100);
     }
 

@@ -1,0 +1,168 @@
+package io.epochstore.server.health;
+
+import io.epochstore.protocol.v1.peer.CommitSummary;
+import io.epochstore.protocol.v1.peer.MemberEntry;
+import io.epochstore.server.heartbeat.PeerHealth;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Measures the capacity of members under load, which the probes of an idle member cannot show. Not thread-safe.
+ *
+ * <p>A member is <em>saturated</em> while its commits are much slower than most members'. Its throughput then is its capacity, and
+ * its load is limited to a part of that. The limit rises by a constant step until the member is saturated again, or no longer
+ * needs one (additive increase, multiplicative decrease). The assignment stores it, so it outlasts an exclusion and an election.
+ */
+public final class CapacityEstimator {
+    private static final Duration DELAY_TOLERANCE = Duration.ofMillis(500);
+    private static final int OUTLIER_FACTOR = 2;
+
+    /** After a shared fault, members finish their backlogs at different times, and the later the longer it has lasted. */
+    private static final double BASELINE_DECAY_MILLIS_PER_SECOND = 500;
+
+    /** Clients abandon older requests, so a longer fault leaves no larger backlog. */
+    private static final Duration MAX_BASELINE = Duration.ofSeconds(30);
+
+    /** The rest of the throughput drains the backlog. */
+    private static final double LIMIT_RATIO = 0.7;
+
+    /** A brief fault hardly shows any throughput, so one decrease keeps at least this share of the load. */
+    private static final double MIN_DECREASE_RATIO = 0.3;
+
+    /** A lower load delays no commit, so a limit could not help. */
+    private static final long MIN_LOAD_BYTES_PER_SECOND = 1_000_000;
+
+    /** Covers the failover of the excess load, and a new summary. */
+    private static final Duration DECREASE_INTERVAL = Duration.ofSeconds(3);
+
+    /** Covers a checkpoint, which sends the bytes of a new container again. */
+    private static final Duration INCREASE_INTERVAL = Duration.ofSeconds(15);
+
+    // Multiples of the mean load. The last is the load of a member after the loss of a third.
+    private static final double INCREASE_RATIO = 0.1;
+    private static final double MAX_LIMIT_RATIO = 2;
+    private static final double MAX_FULL_LOAD_RATIO = 1.5;
+
+    private final Map<Long, Change> changesByMember = new HashMap<>();
+    private double baselineMillis;
+    private long baselineNanos;
+
+    /** When a limit was first seen in the assignment. A planned one may never be written. */
+    private record Change(long limitBytesPerSecond, long timeNanos) {}
+
+    /** Returns the saturated ones of {@code members}. One that commits nothing is stalled instead. */
+    public Set<Long> findSaturatedMembers(Collection<Long> members, LongFunction<PeerHealth> peers, long nowNanos) {
+        long[] peaksMillis = members.stream()
+                .mapToLong(member -> getSummary(peers.apply(member)).getPeakDelayMillis())
+                .filter(millis -> millis > 0)
+                .sorted()
+                .toArray();
+        baselineMillis = Math.max(
+                peaksMillis.length == 0
+                        ? 0
+                        : (double) Math.min(MAX_BASELINE.toMillis(), peaksMillis[(peaksMillis.length - 1) / 2]),
+                baselineMillis - BASELINE_DECAY_MILLIS_PER_SECOND * (double) (nowNanos - baselineNanos) / 1e9);
+        baselineNanos = nowNanos;
+        return members.stream()
+                .filter(member -> {
+                    PeerHealth health = peers.apply(member);
+                    return (double) getSummary(health).getSustainedDelayMillis() > getDelayLimitMillis()
+                            && getSummary(health).getThroughputBytesPerSecond() > 0
+                            && health.getLoadBytesPerSecond() >= MIN_LOAD_BYTES_PER_SECOND;
+                })
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the highest delay that the recent commits of most members explain, as of {@link #findSaturatedMembers}. */
+    public double getDelayLimitMillis() {
+        return Math.max((double) DELAY_TOLERANCE.toMillis(), OUTLIER_FACTOR * baselineMillis);
+    }
+
+    /** Lowers the limits of {@code overloadedMembers}, raises the others, and reduces each weight in {@code entries} to its limit. */
+    public void updateLimits(
+            Collection<MemberEntry.Builder> entries,
+            Set<Long> overloadedMembers,
+            LongFunction<PeerHealth> peers,
+            long nowNanos) {
+        List<MemberEntry.Builder> serving = entries.stream()
+                .filter(entry -> !MemberHealth.readFrom(entry).isExcluded() && !entry.getDraining())
+                .toList();
+        double meanLoad = (double) entries.stream()
+                        .mapToLong(entry -> peers.apply(getId(entry)).getLoadBytesPerSecond())
+                        .sum()
+                / Math.max(1, serving.size());
+        changesByMember
+                .keySet()
+                .retainAll(entries.stream().map(CapacityEstimator::getId).collect(Collectors.toSet()));
+        for (MemberEntry.Builder entry : entries) {
+            long limit = entry.getLoadLimitBytesPerSecond();
+            Duration age = Duration.ofNanos(nowNanos - observeLimit(getId(entry), limit, nowNanos));
+            if (overloadedMembers.contains(getId(entry))) {
+                if (limit == 0 || age.compareTo(DECREASE_INTERVAL) >= 0) {
+                    entry.setLoadLimitBytesPerSecond(decreaseLimit(limit, peers.apply(getId(entry))));
+                }
+            } else if (limit > 0 && age.compareTo(INCREASE_INTERVAL) >= 0 && serving.contains(entry)) {
+                double raised = (double) limit + INCREASE_RATIO * meanLoad;
+                entry.setLoadLimitBytesPerSecond(raised < MAX_LIMIT_RATIO * meanLoad ? (long) Math.ceil(raised) : 0);
+            }
+        }
+        double fullLoad = computeFullLoad(serving, meanLoad);
+        serving.forEach(entry -> MemberHealth.readFrom(entry)
+                .limitWeight(computeWeight(entry, fullLoad))
+                .writeTo(entry));
+    }
+
+    /** Returns since when the assignment has had {@code limit}. */
+    private long observeLimit(long member, long limit, long nowNanos) {
+        return changesByMember
+                .merge(
+                        member,
+                        new Change(limit, nowNanos),
+                        (known, seen) -> known.limitBytesPerSecond() == limit ? known : seen)
+                .timeNanos();
+    }
+
+    private static long decreaseLimit(long limit, PeerHealth health) {
+        long load = health.getLoadBytesPerSecond();
+        if (load < MIN_LOAD_BYTES_PER_SECOND) {
+            return limit;
+        }
+        long decreased = (long) Math.max(
+                LIMIT_RATIO * (double) getSummary(health).getThroughputBytesPerSecond(),
+                MIN_DECREASE_RATIO * (double) load);
+        return limit == 0 ? decreased : Math.min(limit, decreased);
+    }
+
+    /** Returns the load of a member of full weight, which takes what the limits leave. Beyond its bound, all exceed their share alike. */
+    private static double computeFullLoad(List<MemberEntry.Builder> serving, double meanLoad) {
+        double fullLoad = meanLoad;
+        for (int round = 0; round < 4; round++) {
+            double previous = fullLoad;
+            double meanWeight = serving.stream()
+                    .mapToDouble(entry -> computeWeight(entry, previous))
+                    .average()
+                    .orElse(1);
+            fullLoad = meanLoad * Math.min(MAX_FULL_LOAD_RATIO, 1 / meanWeight);
+        }
+        return fullLoad;
+    }
+
+    private static double computeWeight(MemberEntry.Builder entry, double fullLoad) {
+        long limit = entry.getLoadLimitBytesPerSecond();
+        return limit == 0 ? 1 : Math.min(1, (double) limit / fullLoad);
+    }
+
+    private static CommitSummary getSummary(PeerHealth health) {
+        return health.heartbeat().getCommits();
+    }
+
+    private static long getId(MemberEntry.Builder entry) {
+        return entry.getMember().getIncarnation();
+    }
+}

@@ -1,0 +1,233 @@
+package io.epochstore.server.controller;
+
+import com.google.common.collect.EvictingQueue;
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.ContainerEntry;
+import io.epochstore.protocol.v1.peer.Heartbeat;
+import io.epochstore.protocol.v1.peer.HostedContainer;
+import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.ProbeResult;
+import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.heartbeat.PeerHealth;
+import io.epochstore.server.host.CommitMeter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.TreeMap;
+
+/**
+ * The controller with a fluid model of its members: each container has a queue of bytes, and a member serves its queues in
+ * proportion to their sizes, up to its capacity. The cluster simulation has no bandwidth.
+ */
+final class FluidCluster {
+    static final int MEMBER_COUNT = 15;
+    static final double MEAN_LOAD = 68e6;
+    static final double FULL_CAPACITY = 2.2 * MEAN_LOAD;
+
+    private static final int CONTAINER_COUNT = 256;
+    private static final double STEP_SECONDS = (double) ClusterAgent.TICK_INTERVAL.toMillis() / 1000;
+    private static final double COMMIT_SECONDS = 0.12;
+    private static final int TAKEOVER_STEPS = 7;
+
+    /** After this delay of its queue, the owner is fenced instead. */
+    private static final double HANDOFF_TIMEOUT_SECONDS = 2;
+
+    private final Map<Long, Node> nodes = new TreeMap<>();
+    private final List<Container> containers = new ArrayList<>();
+    private final Map<Long, Member> registrations = new HashMap<>();
+    private final TreeMap<Long, Double> bytesByDelayMillis = new TreeMap<>();
+    private Controller controller = new Controller(1);
+    private Assignment assignment = ClusterView.createEmpty(CONTAINER_COUNT).assignment();
+    private double demandFactor;
+    private long nowNanos;
+    private int failoverCount;
+
+    private static final class Node {
+        final CommitMeter meter = new CommitMeter(0);
+
+        /** A slow transfer probe takes four samples of 2 s. */
+        final Queue<Long> probeMillis = EvictingQueue.create(40);
+
+        double capacity = FULL_CAPACITY;
+        PeerHealth health = PeerHealth.Missing.UNKNOWN;
+    }
+
+    private static final class Container {
+        double demand;
+        double queuedBytes;
+        double load;
+        long servingMember;
+        long openingMember;
+        long epoch;
+        int remainingSteps;
+    }
+
+    FluidCluster(long seed) {
+        var random = new Random(seed);
+        for (long member = 1; member <= MEMBER_COUNT; member++) {
+            nodes.put(member, new Node());
+            registrations.put(
+                    member,
+                    Member.newBuilder()
+                            .setIncarnation(member)
+                            .setNodeId("node-" + member)
+                            .build());
+        }
+        for (int index = 0; index < CONTAINER_COUNT; index++) {
+            containers.add(new Container());
+            containers.getLast().demand = MEAN_LOAD * MEMBER_COUNT / CONTAINER_COUNT * random.nextDouble(0.6, 1.4);
+        }
+        runForSeconds(10);
+        demandFactor = 1;
+        runForSeconds(60);
+        clearStatistics();
+    }
+
+    void setCapacity(long member, double bytesPerSecond) {
+        nodes.get(member).capacity = bytesPerSecond;
+    }
+
+    void setDemandFactor(double factor) {
+        demandFactor = factor;
+    }
+
+    void silenceMember(long member) {
+        nodes.get(member).capacity = 0;
+        nodes.get(member).health = PeerHealth.Missing.SILENT;
+    }
+
+    void replaceController(long member) {
+        controller = new Controller(member);
+    }
+
+    void clearStatistics() {
+        bytesByDelayMillis.clear();
+        failoverCount = 0;
+    }
+
+    int getFailoverCount() {
+        return failoverCount;
+    }
+
+    Assignment getAssignment() {
+        return assignment;
+    }
+
+    /** Returns the demand of the containers of {@code member}, as a multiple of the mean. */
+    double getRelativeLoad(long member) {
+        return containers.stream()
+                        .filter(container -> container.servingMember == member)
+                        .mapToDouble(container -> container.demand)
+                        .sum()
+                / MEAN_LOAD;
+    }
+
+    /** Returns the {@code quantile} of the delays of the served bytes. */
+    long getDelayMillis(double quantile) {
+        double remainingBytes = (1 - quantile)
+                * bytesByDelayMillis.values().stream()
+                        .mapToDouble(bytes -> bytes)
+                        .sum();
+        for (Map.Entry<Long, Double> entry : bytesByDelayMillis.descendingMap().entrySet()) {
+            remainingBytes -= entry.getValue();
+            if (remainingBytes <= 0) {
+                return entry.getKey();
+            }
+        }
+        return 0;
+    }
+
+    void runForSeconds(int seconds) {
+        for (long step = Math.round(seconds / STEP_SECONDS); step > 0; step--) {
+            nowNanos += ClusterAgent.TICK_INTERVAL.toNanos();
+            for (int containerId = 0; containerId < CONTAINER_COUNT; containerId++) {
+                followAssignment(containers.get(containerId), assignment.getContainers(containerId));
+            }
+            nodes.forEach(this::serveQueues);
+            var cluster = new Observation(
+                    controller.getSelf(),
+                    new ClusterView(assignment, 0, registrations),
+                    member -> nodes.containsKey(member) ? nodes.get(member).health : PeerHealth.Missing.UNKNOWN,
+                    nowNanos);
+            controller.observeCluster(cluster, nodes.keySet());
+            assignment = controller.planAssignment(cluster).orElse(assignment);
+        }
+    }
+
+    private void followAssignment(Container container, ContainerEntry entry) {
+        container.queuedBytes += demandFactor * container.demand * STEP_SECONDS;
+        long member = entry.getTarget() == 0 ? entry.getOwner() : entry.getTarget();
+        if (member != container.servingMember && member != container.openingMember) {
+            double delaySeconds = computeQueueSeconds(container);
+            failoverCount += entry.getTarget() == 0 ? 1 : 0;
+            container.remainingSteps = entry.getTarget() == 0
+                    ? TAKEOVER_STEPS
+                    : (int) (Math.min(delaySeconds, HANDOFF_TIMEOUT_SECONDS) / STEP_SECONDS)
+                            + (delaySeconds > HANDOFF_TIMEOUT_SECONDS ? TAKEOVER_STEPS : 1);
+            container.servingMember = 0;
+            container.openingMember = member;
+        } else if (container.openingMember != 0 && --container.remainingSteps <= 0) {
+            container.servingMember = container.openingMember;
+            container.openingMember = 0;
+            container.epoch = Math.max(container.epoch, entry.getEpoch()) + 1;
+        }
+    }
+
+    private double computeQueueSeconds(Container container) {
+        return Math.max(0, container.queuedBytes / Math.max(1, demandFactor * container.demand) - STEP_SECONDS);
+    }
+
+    private void serveQueues(long member, Node node) {
+        if (node.health.isSilent()) {
+            return;
+        }
+        double queuedBytes = containers.stream()
+                .filter(container -> container.servingMember == member)
+                .mapToDouble(container -> container.queuedBytes)
+                .sum();
+        double servedFraction = Math.min(1, node.capacity * STEP_SECONDS / Math.max(1, queuedBytes));
+        double demand = containers.stream()
+                .filter(container -> container.servingMember == member)
+                .mapToDouble(container -> demandFactor * container.demand)
+                .sum();
+        double queueSeconds = (1 - servedFraction) * queuedBytes / Math.max(demand, node.capacity);
+        long nodeDelayMillis = Math.round(1000 * (COMMIT_SECONDS + queueSeconds));
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder();
+        List<CommitMeter.Sample> samples = new ArrayList<>();
+        for (int containerId = 0; containerId < CONTAINER_COUNT; containerId++) {
+            Container container = containers.get(containerId);
+            if (container.servingMember != member) {
+                continue;
+            }
+            double servedBytes = servedFraction * container.queuedBytes;
+            long delayMillis = Math.round(1000 * (COMMIT_SECONDS + computeQueueSeconds(container)));
+            bytesByDelayMillis.merge(delayMillis / 20 * 20, servedBytes, Double::sum);
+            container.queuedBytes -= servedBytes;
+            container.load += (servedBytes / STEP_SECONDS - container.load) * STEP_SECONDS / 10;
+            if (servedBytes > 0) {
+                samples.add(new CommitMeter.Sample(nodeDelayMillis, (long) servedBytes, true));
+                heartbeat.setMaxAppendLatencyMillis(Math.max(heartbeat.getMaxAppendLatencyMillis(), delayMillis));
+            }
+            heartbeat
+                    .addContainersBuilder()
+                    .setContainerId(containerId)
+                    .setState(HostedContainer.State.SERVING)
+                    .setLoadBytesPerSecond((long) container.load)
+                    .getPositionBuilder()
+                    .setEpoch(container.epoch);
+        }
+        node.meter.recordTick(samples, nowNanos);
+        node.probeMillis.add(nodeDelayMillis);
+        heartbeat
+                .addProbesBuilder()
+                .setKind(ProbeResult.Kind.CHUNK_STORE)
+                .setSustainedMillis(Collections.min(node.probeMillis))
+                .setPeakMillis(nodeDelayMillis);
+        heartbeat.setCommits(node.meter.summarizeTicks());
+        node.health = new PeerHealth.Alive(heartbeat.build());
+    }
+}

@@ -1,0 +1,102 @@
+package io.epochstore.server.controller;
+
+import static io.epochstore.server.controller.FluidCluster.FULL_CAPACITY;
+import static io.epochstore.server.controller.FluidCluster.MEAN_LOAD;
+import static io.epochstore.server.controller.FluidCluster.MEMBER_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.protocol.v1.peer.Exclusion;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members whose probes succeed while they are idle, but which cannot carry their share. */
+class SaturationTest {
+    private static final double SLOW_CAPACITY = 0.45 * MEAN_LOAD;
+    private static final List<Long> SLOW_MEMBERS = List.of(3L, 7L, 11L);
+
+    private final FluidCluster cluster = new FluidCluster(1);
+
+    @Test
+    void slowMembersShedTheirExcessAtOnceAndCarryTheRest() {
+        SLOW_MEMBERS.forEach(member -> cluster.setCapacity(member, SLOW_CAPACITY));
+        cluster.runForSeconds(4);
+        assertThat(SLOW_MEMBERS).map(cluster::getRelativeLoad).allMatch(load -> load > 0.15 && load < 0.45);
+
+        cluster.runForSeconds(600);
+
+        assertThat(cluster.getDelayMillis(0.99)).isLessThan(500);
+        assertThat(cluster.getDelayMillis(1)).isLessThan(5_000);
+        assertThat(cluster.getAssignment().getMembersList())
+                .allMatch(entry -> entry.getExclusion() == Exclusion.NOT_EXCLUDED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void slowMembersChangeEveryMinute(long seed) {
+        var random = new Random(seed);
+        for (int minute = 0; minute < 10; minute++) {
+            setAllCapacities(FULL_CAPACITY);
+            random.longs(4, 1, MEMBER_COUNT + 1).forEach(member -> cluster.setCapacity(member, SLOW_CAPACITY));
+            cluster.runForSeconds(60);
+        }
+
+        assertThat(cluster.getDelayMillis(0.99)).isLessThan(2_000);
+        assertThat(cluster.getDelayMillis(1)).isLessThan(8_000);
+    }
+
+    @Test
+    void limitOutlastsTheControllerAndEndsAfterTheFault() {
+        cluster.setCapacity(3, SLOW_CAPACITY);
+        cluster.runForSeconds(10);
+        cluster.setCapacity(3, FULL_CAPACITY);
+        cluster.replaceController(2);
+
+        cluster.runForSeconds(30);
+        assertThat(cluster.getRelativeLoad(3)).isLessThan(0.45);
+        cluster.runForSeconds(300);
+        assertThat(cluster.getRelativeLoad(3)).isGreaterThan(0.6);
+        assertThat(cluster.getAssignment().getMembersList()).allMatch(entry -> entry.getLoadLimitBytesPerSecond() == 0);
+    }
+
+    @Test
+    void slowMembersGetOnlyTheirLimitOfALostZone() {
+        SLOW_MEMBERS.forEach(member -> cluster.setCapacity(member, SLOW_CAPACITY));
+        cluster.runForSeconds(30);
+        cluster.clearStatistics();
+
+        List.of(2L, 5L, 8L, 12L, 14L).forEach(cluster::silenceMember);
+        cluster.runForSeconds(120);
+
+        assertThat(cluster.getDelayMillis(1)).isLessThan(8_000);
+    }
+
+    @Test
+    void overloadOfAllMembersMovesOnlyTheLastBacklogs() {
+        cluster.setDemandFactor(3);
+        cluster.runForSeconds(30);
+        assertThat(cluster.getFailoverCount()).isZero();
+
+        cluster.setDemandFactor(1);
+        cluster.runForSeconds(90);
+        assertThat(cluster.getFailoverCount()).isLessThan(25);
+    }
+
+    @Test
+    void recoveryFromAnOutageAtDifferentRatesMovesNothing() {
+        setAllCapacities(0.01 * MEAN_LOAD);
+        cluster.runForSeconds(30);
+        setAllCapacities(1.5 * FULL_CAPACITY);
+        cluster.setCapacity(3, FULL_CAPACITY);
+        cluster.runForSeconds(90);
+
+        assertThat(cluster.getFailoverCount()).isZero();
+    }
+
+    private void setAllCapacities(double bytesPerSecond) {
+        LongStream.rangeClosed(1, MEMBER_COUNT).forEach(member -> cluster.setCapacity(member, bytesPerSecond));
+    }
+}
