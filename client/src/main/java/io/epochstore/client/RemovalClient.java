@@ -14,7 +14,6 @@ import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.ScrubContainerRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -217,7 +216,6 @@ public final class RemovalClient {
     public Map<Integer, MeasureRemovedBytesResponse> measureRemovedBytes(
             List<Integer> containerIds, BiConsumer<Integer, EpochstoreException> onFailure) {
         Map<Integer, MeasureRemovedBytesResponse> results = new TreeMap<>();
-        Iterator<Integer> answeredIds = containerIds.iterator();
         calls.runPipelined(
                 containerIds,
                 MAX_PENDING_CONTAINERS,
@@ -228,16 +226,16 @@ public final class RemovalClient {
                             MeasureRemovedBytesRequest.newBuilder()
                                     .setContainerId(containerId)
                                     .build());
-                    return response.handle((unusedValue, unusedFailure) -> response);
+                    Runnable collectResult = () -> {
+                        try {
+                            results.put(containerId, calls.awaitResult(response));
+                        } catch (EpochstoreException failure) {
+                            onFailure.accept(containerId, failure);
+                        }
+                    };
+                    return response.handle((unusedValue, unusedFailure) -> collectResult);
                 },
-                response -> {
-                    int containerId = answeredIds.next();
-                    try {
-                        results.put(containerId, calls.awaitResult(response));
-                    } catch (EpochstoreException failure) {
-                        onFailure.accept(containerId, failure);
-                    }
-                });
+                Runnable::run);
         return results;
     }
 
