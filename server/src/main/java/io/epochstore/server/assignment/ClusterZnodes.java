@@ -137,16 +137,17 @@ final class ClusterZnodes {
         changesWatch.fired.set(true);
     }
 
-    /** Returns the last heartbeat that {@code peer} has written, and asks for another by rewriting its registration. */
-    Heartbeat pollHeartbeat(Member peer) throws Exception {
-        Heartbeat heartbeat =
-                Heartbeat.parseFrom(readIfPresent(getHeartbeatPath(peer)).orElse(ByteString.EMPTY));
+    /** Returns the last heartbeat that {@code peer} has written, and asks for another by rewriting its registration, if it has one. */
+    Optional<Heartbeat> pollHeartbeat(Member peer) throws Exception {
         String memberPath = getMemberPath(peer.getIncarnation());
         // The failover of a peer without a session must not depend on writes, which an unstable ensemble fails first.
-        if (session.exists(memberPath, null)) {
-            writeIfPresent(memberPath, peer);
+        if (!session.exists(memberPath, null)) {
+            return Optional.empty();
         }
-        return heartbeat;
+        Heartbeat heartbeat =
+                Heartbeat.parseFrom(readIfPresent(getHeartbeatPath(peer)).orElse(ByteString.EMPTY));
+        writeIfPresent(memberPath, peer);
+        return Optional.of(heartbeat);
     }
 
     void writeHeartbeat(Heartbeat heartbeat) throws Exception {

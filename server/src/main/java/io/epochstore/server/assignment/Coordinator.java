@@ -57,8 +57,8 @@ public final class Coordinator implements AutoCloseable {
     private volatile Runnable heartbeatRequestListener = () -> {};
 
     /** Guarded by this. */
-    private CompletableFuture<Heartbeat> lastHeartbeatPoll =
-            CompletableFuture.completedFuture(Heartbeat.getDefaultInstance());
+    private CompletableFuture<Optional<Heartbeat>> lastHeartbeatPoll =
+            CompletableFuture.completedFuture(Optional.empty());
 
     public Coordinator(
             ZooKeeperSession session, Environment environment, String clusterId, int containerCount, Member self) {
@@ -215,10 +215,10 @@ public final class Coordinator implements AutoCloseable {
     }
 
     /**
-     * Returns the last heartbeat that {@code peer} has relayed, or an empty one, and asks it for another. One poll at a time joins
-     * the session's requests, so that the polls of a lost zone do not delay the write that fails it over.
+     * Returns the last heartbeat that {@code peer} has relayed, or a default one, and asks it for another. Returns empty if it has no
+     * registration. One poll at a time joins the session's requests, so that the polls of a lost zone do not delay the write that fails it over.
      */
-    public synchronized CompletableFuture<Heartbeat> pollHeartbeat(Member peer) {
+    public synchronized CompletableFuture<Optional<Heartbeat>> pollHeartbeat(Member peer) {
         lastHeartbeatPoll = lastHeartbeatPoll
                 .handle((_, _) -> peer)
                 .thenCompose(_ -> submitRequest(() -> znodes.pollHeartbeat(peer)));

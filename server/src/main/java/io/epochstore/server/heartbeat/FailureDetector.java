@@ -70,6 +70,11 @@ public final class FailureDetector {
             return health;
         }
         Optional<RelayMonitor> relayed = Optional.ofNullable(relays.get(incarnation));
+        if (health == PeerHealth.Missing.REFUSED
+                && relayed.filter(RelayMonitor::isUnregistered).isPresent()) {
+            // One poll must suffice, since a connection that the witness's writes keep breaking completes few.
+            return health;
+        }
         Optional<Heartbeat> answer = relayed.flatMap(RelayMonitor::getAnswer);
         boolean congested =
                 health.isSilent() && answer.filter(Heartbeat::getHearsPeer).isPresent();

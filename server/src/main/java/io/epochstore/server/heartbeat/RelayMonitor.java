@@ -21,6 +21,7 @@ final class RelayMonitor {
     private @Nullable Heartbeat latestResult;
 
     private boolean answered;
+    private boolean unregistered;
     private boolean pollInProgress;
     private boolean timeoutRestarted;
     private int remainingPollCount = INITIAL_POLL_COUNT;
@@ -37,6 +38,11 @@ final class RelayMonitor {
         return remainingPollCount == 0;
     }
 
+    /** Returns whether the latest successful poll found no registration of the peer, whose session has therefore ended. */
+    boolean isUnregistered() {
+        return unregistered;
+    }
+
     Optional<Heartbeat> getAnswer() {
         return Optional.ofNullable(latestResult).filter(_ -> answered && !isSilent());
     }
@@ -51,7 +57,9 @@ final class RelayMonitor {
         }
     }
 
-    private void onResult(Heartbeat result) {
+    private void onResult(Optional<Heartbeat> relayed) {
+        unregistered = relayed.isEmpty();
+        Heartbeat result = relayed.orElse(Heartbeat.getDefaultInstance());
         if (latestResult != null && result.getSequence() > latestResult.getSequence()) {
             answered = true;
             timeoutRestarted = false;

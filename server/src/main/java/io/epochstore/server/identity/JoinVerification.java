@@ -2,6 +2,7 @@ package io.epochstore.server.identity;
 
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.VerifyJoinRequest;
 import io.epochstore.protocol.v1.peer.VerifyJoinResponse;
@@ -149,6 +150,7 @@ final class JoinVerification {
     private long pollHeartbeatSequence(Member verifier) {
         return context.getScheduler()
                 .await(context.coordinator().pollHeartbeat(verifier))
+                .orElse(Heartbeat.getDefaultInstance())
                 .getSequence();
     }
 

@@ -194,11 +194,15 @@ class CoordinatorTest {
             coordinator.setHeartbeatRequestListener(requests::release);
 
             for (long sequence = 0; sequence < 3; sequence++) {
-                assertThat(coordinator.pollHeartbeat(self).join().getSequence()).isEqualTo(sequence);
+                assertThat(coordinator.pollHeartbeat(self).join().orElseThrow().getSequence())
+                        .isEqualTo(sequence);
                 requests.acquire();
                 coordinator.relayHeartbeat(
                         Heartbeat.newBuilder().setSequence(sequence + 1).build());
             }
+            Member unregistered =
+                    self.toBuilder().setIncarnation(self.getIncarnation() + 1).build();
+            assertThat(coordinator.pollHeartbeat(unregistered).join()).isEmpty();
         }
     }
 

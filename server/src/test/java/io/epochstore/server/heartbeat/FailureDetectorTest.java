@@ -13,6 +13,7 @@ import java.net.SocketException;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -42,6 +43,7 @@ class FailureDetectorTest {
             changeCount::incrementAndGet);
 
     private boolean zooKeeperReachable = true;
+    private boolean peersAreRegistered = true;
     private boolean peersAnswerRelay;
     private boolean peersHearPeer;
     private long relayedSequence = 5;
@@ -204,6 +206,24 @@ class FailureDetectorTest {
         assertThat(detector.getHealth(PEER).isFailed()).isEqualTo(!answers);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false, true", "true, true, false", "false, false, false"})
+    void oneSuccessfulPollFailsOnlyRefusedPeerWithoutRegistration(
+            boolean refused, boolean registered, boolean expectedFailure) {
+        peersAreRegistered = registered;
+        if (refused) {
+            streams.getLast().refuseConnection();
+        }
+        zooKeeperReachable = false;
+        runTicks(2 * FailureDetector.SILENCE_TICKS);
+        assertThat(detector.getHealth(PEER).isFailed()).isFalse();
+
+        zooKeeperReachable = true;
+        runTicks(1);
+
+        assertThat(detector.getHealth(PEER).isFailed()).isEqualTo(expectedFailure);
+    }
+
     @Test
     void relayedPeerHasWholeSilenceTimeout() {
         peersAnswerRelay = true;
@@ -269,13 +289,14 @@ class FailureDetectorTest {
         assertThat(detector.getHealth(PEER).isFailed()).isTrue();
     }
 
-    private CompletableFuture<Heartbeat> pollRelay() {
+    private CompletableFuture<Optional<Heartbeat>> pollRelay() {
         relayedSequence += peersAnswerRelay ? 1 : 0;
         return zooKeeperReachable
-                ? CompletableFuture.completedFuture(Heartbeat.newBuilder()
-                        .setSequence(relayedSequence)
-                        .setHearsPeer(peersHearPeer)
-                        .build())
+                ? CompletableFuture.completedFuture(Optional.of(Heartbeat.newBuilder()
+                                .setSequence(relayedSequence)
+                                .setHearsPeer(peersHearPeer)
+                                .build())
+                        .filter(_ -> peersAreRegistered))
                 : CompletableFuture.failedFuture(new IOException("ZooKeeper is unreachable"));
     }
 
