@@ -1,7 +1,14 @@
 package io.epochstore.objectstore.scheduler;
 
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
 /**
- * Limits the bytes in flight of deferrable requests, behind which log PUTs wait on a saturated link. Not thread-safe.
+ * Limits the bytes that a node has in flight to all buckets, behind which every other request waits on a saturated link. Thread-safe.
+ *
+ * <p>Log PUTs use the limit first, and compaction last. Each class can always have one request in flight.
  *
  * <p>A queue delays every request, so the signal is the lowest latency of several log PUTs, which a fraction of slow ones
  * does not raise. A decrease is an experiment: if the latency does not follow, the store is slow for another reason. The
@@ -10,6 +17,12 @@ package io.epochstore.objectstore.scheduler;
 final class TransferLimit {
     private static final long MIN_BYTES = 1 << 20;
     private static final long MAX_BYTES = 1 << 30;
+
+    /** Log PUTs count only beyond this, so that a store that is slow for another reason rarely delays one. */
+    private static final long EXEMPT_LOG_BYTES = 16 << 20;
+
+    /** Each class may have this much in flight to each bucket, whatever the limit. */
+    static final long MIN_CLASS_BYTES = 256 << 10;
 
     /** A latency above twice the baseline plus this delay indicates a queue. */
     private static final long TOLERATED_DELAY_NANOS = 100_000_000;
@@ -33,8 +46,14 @@ final class TransferLimit {
     private static final double MIN_DECREASE_FACTOR = 0.33;
     private static final double MAX_GROWTH = 0.3;
 
+    /** The dispatchers of the schedulers whose requests were refused since the last attempt ended, by the class of those. */
+    private final Map<RequestClass, Set<Runnable>> waiters = new EnumMap<>(RequestClass.class);
+
+    private final long[] bytesByClass = new long[RequestClass.values().length];
+    private volatile boolean hasWaiters;
     private long limitBytes = MAX_BYTES;
-    private long inFlightBytes;
+    private long deferrableBytes;
+    private long logBytes;
     private long baselineNanos = 50_000_000;
 
     private long changeNanos;
@@ -54,23 +73,63 @@ final class TransferLimit {
         windowStartNanos = nowNanos;
     }
 
-    boolean hasCapacity(long sizeBytes) {
-        return inFlightBytes + sizeBytes <= limitBytes;
+    /** Returns whether a deferrable request may start. If not, {@code dispatcher} runs after the next attempt has ended. */
+    synchronized boolean admitsTransfer(RequestClass requestClass, long sizeBytes, Runnable dispatcher) {
+        boolean yields =
+                requestClass.compareTo(RequestClass.COMPACTION) >= 0 && waiters.containsKey(RequestClass.CHECKPOINT);
+        if (bytesByClass[requestClass.ordinal()] < MIN_CLASS_BYTES
+                || (!yields && countLimitedBytes() + sizeBytes <= limitBytes)) {
+            return true;
+        }
+        addWaiter(requestClass, dispatcher);
+        return false;
     }
 
-    void addBytes(long sizeBytes) {
-        inFlightBytes += sizeBytes;
-        peakBytes = Math.max(peakBytes, inFlightBytes);
+    /** Like {@link #admitsTransfer}, for a further log chunk. */
+    synchronized boolean admitsLogChunk(Runnable dispatcher) {
+        if (logBytes - EXEMPT_LOG_BYTES < limitBytes) {
+            return true;
+        }
+        addWaiter(RequestClass.APPEND, dispatcher);
+        return false;
     }
 
-    void removeBytes(long sizeBytes, long startNanos, long nowNanos) {
+    /** Returns whether the limit has been lowered, and has not regained its earlier value. */
+    synchronized boolean isCongested() {
+        return cumulativeFactor < 1;
+    }
+
+    /** Lets the refused requests compete again, in the order of their classes. The caller must hold no lock. */
+    void dispatchWaiters() {
+        if (!hasWaiters) {
+            return;
+        }
+        Set<Runnable> dispatchers = new LinkedHashSet<>();
+        synchronized (this) {
+            waiters.values().forEach(dispatchers::addAll);
+            waiters.clear();
+            hasWaiters = false;
+        }
+        dispatchers.forEach(Runnable::run);
+    }
+
+    synchronized void addAttempt(Attempt<?> attempt) {
+        addBytes(attempt, attempt.request().sizeBytes);
+        peakBytes = Math.max(peakBytes, countLimitedBytes());
+    }
+
+    synchronized void removeAttempt(Attempt<?> attempt, long nowNanos) {
+        long previousBytes = countLimitedBytes();
+        addBytes(attempt, -attempt.request().sizeBytes);
+        if (countLimitedBytes() == previousBytes) {
+            return;
+        }
         // A decrease takes effect only when the excess that was in flight has drained.
-        if (cumulativeFactor < 1 && inFlightBytes > limitBytes && startNanos - windowStartNanos < 0) {
+        if (cumulativeFactor < 1 && previousBytes > limitBytes && attempt.startNanos() - windowStartNanos < 0) {
             changeNanos = nowNanos;
             sampleCount = 0;
             minLatencyNanos = Long.MAX_VALUE;
         }
-        inFlightBytes -= sizeBytes;
         if (nowNanos - windowStartNanos > 10 * MAX_WINDOW_NANOS) {
             // There are no appends to protect.
             limitBytes = MAX_BYTES;
@@ -79,7 +138,7 @@ final class TransferLimit {
         }
     }
 
-    void recordLogPut(long sizeBytes, long startNanos, long nowNanos) {
+    synchronized void recordLogPut(long sizeBytes, long startNanos, long nowNanos) {
         if (startNanos - changeNanos < 0) {
             return;
         }
@@ -92,6 +151,24 @@ final class TransferLimit {
             adaptLimit(nowNanos);
             startWindow(nowNanos);
         }
+    }
+
+    private void addWaiter(RequestClass requestClass, Runnable dispatcher) {
+        waiters.computeIfAbsent(requestClass, _ -> new LinkedHashSet<>()).add(dispatcher);
+        hasWaiters = true;
+    }
+
+    private void addBytes(Attempt<?> attempt, long deltaBytes) {
+        if (attempt.requestClass().isDeferrable()) {
+            bytesByClass[attempt.requestClass().ordinal()] += deltaBytes;
+            deferrableBytes += deltaBytes;
+        } else if (attempt.request().isLogPut()) {
+            logBytes += deltaBytes;
+        }
+    }
+
+    private long countLimitedBytes() {
+        return deferrableBytes + Math.max(0, logBytes - EXEMPT_LOG_BYTES);
     }
 
     private void adaptLimit(long nowNanos) {
@@ -128,6 +205,6 @@ final class TransferLimit {
         windowStartNanos = nowNanos;
         sampleCount = 0;
         minLatencyNanos = Long.MAX_VALUE;
-        peakBytes = inFlightBytes;
+        peakBytes = countLimitedBytes();
     }
 }
