@@ -1,21 +1,12 @@
-# `join` of a composed future deadlocked in a callback (partly open)
+# `join` of a composed future deadlocked in a callback
 
-Found by an independent model tester of the clients.
-The client promises an `IllegalStateException` instead.
-
-**Cause.** The check looked only at the first future of a chain, which was complete.
-
-**Fix.** It follows the stages that `thenCompose`, `exceptionallyCompose`, `thenCombine`, `thenAcceptBoth`, `runAfterBoth` and their asynchronous
-variants wait for. It repeats every 50 ms while a callback waits, since a function on another executor can return its stage later.
-
-Another independent model tester found that `join` of another stage of the callback's own future deadlocked too, since that stage was queued behind the callback.
-That is open too. In commit bbae1683 `join` ran the remaining stages first, which deadlocked callbacks that had worked and entered their monitors again.
-It was undone (`callbackMayJoinAStageWhoseCallbackJoinsAnAsynchronousOne`).
-
-**Still open.** `CompletableFuture.allOf`, and a stage that starts from the application's own future, are plain futures. Their `join` runs no code of the client, and deadlocks.
-No sound fix was found. The client can see that its callback thread is parked, but the JDK does not expose for which future, and a wait for an unrelated one is permitted.
-`join` also ignores interrupts, so nothing could make it throw. Replacing a stalled callback thread would run callbacks concurrently and out of order.
-
-**Cost.** A few small objects for each composed stage, and one more for each result.
-
-**Test.** `ConcurrentUseTest.callbackThatJoinsACombinedStageFails`. `callbackThatJoinsAllOfFails` and `callbackThatJoinsAnotherStageOfItsFutureDoesNotDeadlock` are expected failures.
+- **Found by** independent model testers of the clients.
+- **Cause.** Only the callback thread completed results. `allOf`, and a stage that starts from the application's future, are plain futures, whose `join` runs no code of the client and ignores interrupts.
+- **Fix.** The JDK does not tell for which future a thread waits, but that is not needed. [Callbacks have a list of their own](bug-other-thread-runs-callback.md), so a helper thread can complete the pending results
+  without running any of them (`PendingResults`). It does so while a callback waits for any future. After the request timeout it also fails the stages of the queued callbacks.
+  A `join` of a client's future or of a callback's stage throws at once. The 12 overrides that traced what a composed stage waits for are gone.
+- **What failed.** In commit bbae1683, `join` ran the remaining stages first. That deadlocked callbacks that had worked, and entered their monitors again.
+- **Not built.** Replacing a blocked callback thread would end every such wait. But a permitted wait for an unrelated future would then let callbacks overlap, and record offsets out of order.
+  A callback that waits for a side effect of a later callback therefore still deadlocks.
+- **Cost.** A timer of 50 ms while results are pending. During a callback's wait of over 250 ms, a later future can be done before earlier callbacks have run; `flush` still waits for them.
+- **Tests.** `ConcurrentUseTest.callbackThatJoinsAllOfReturnsBeforeLaterCallbacksRun`, `callbackThatJoinsAllOfLaterCallbacksFailsAfterTheRequestTimeout` and `callbackThatJoinsAnotherStageOfItsFutureFails`.

@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import java.time.Duration;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -48,8 +49,8 @@ final class CallDispatcher {
     private @Nullable ClusterView cluster;
     private boolean closed;
 
-    CallDispatcher(NodeTransport transport) {
-        this.loop = new EventLoop(transport, this::handleTaskFailure);
+    CallDispatcher(NodeTransport transport, Duration requestTimeout) {
+        this.loop = new EventLoop(transport, requestTimeout, this::handleTaskFailure);
         this.transport = transport;
     }
 

@@ -34,16 +34,22 @@ final class CallbackQueue {
 
     private volatile boolean waitingForAppends;
 
-    CallbackQueue(EventLoop loop, Executor executor) {
+    CallbackQueue(EventLoop loop, Executor executor, Duration requestTimeout) {
         this.loop = loop;
         this.executor = executor;
         this.backgroundCallbacks = new BackgroundQueue(executor, loop::nanoTime);
-        this.deadlockDetector = new CallbackDeadlockDetector(loop, this::notifyProgress);
+        this.deadlockDetector = new CallbackDeadlockDetector(loop, requestTimeout, this::notifyProgress);
     }
 
     /** Runs {@code callback} on the callback thread, in one batch with the others of this loop task. Loop only. */
     void queueCallback(Runnable callback) {
         batch.add(callback);
+    }
+
+    /** Queues a {@code delivery} that completes {@code future} with {@code outcome}. Loop only. */
+    <T> void queueResult(CallbackFuture<T> future, CompletableFuture<T> outcome, Runnable delivery) {
+        deadlockDetector.addPendingResult(future, outcome);
+        queueCallback(delivery);
     }
 
     /** Runs the callback of a read or a subscription. Other callbacks may overtake it. */
@@ -72,16 +78,20 @@ final class CallbackQueue {
 
     @SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity, as intended.
     private <T> CompletableFuture<T> repeatResult(CompletableFuture<T> source, Executor callbackExecutor) {
-        var trigger = new CallbackFuture<Void>(this);
-        CompletableFuture<T> result = trigger.thenCompose(unused -> source);
+        var result = new CallbackFuture<T>(this);
+        // As in a dependent stage, callbacks get a failure as the cause of a CompletionException.
+        CompletableFuture<T> outcome = source.copy();
         var delivery = new CompletableFuture<Void>();
         pendingDeliveries.add(delivery);
         Runnable callback = () -> {
-            trigger.complete(null);
+            result.deliverOutcome(outcome);
             pendingDeliveries.remove(delivery);
             delivery.complete(null);
         };
-        var unused = source.whenComplete((value, failure) -> callbackExecutor.execute(() -> runCallback(callback)));
+        var unused = outcome.whenComplete((value, failure) -> {
+            deadlockDetector.addPendingResult(result, outcome);
+            callbackExecutor.execute(() -> runCallback(callback));
+        });
         return result;
     }
 
@@ -118,8 +128,8 @@ final class CallbackQueue {
     }
 
     /** Blocks until the callback thread completes {@code future}. See {@link CallbackDeadlockDetector#awaitUnlessDeadlocked}. */
-    void awaitUnlessDeadlocked(CompletableFuture<?> future, Duration callbackTimeout) throws InterruptedException {
-        deadlockDetector.awaitUnlessDeadlocked(future, callbackTimeout);
+    void awaitUnlessDeadlocked(CompletableFuture<?> future) throws InterruptedException {
+        deadlockDetector.awaitUnlessDeadlocked(future);
     }
 
     /**
@@ -141,7 +151,7 @@ final class CallbackQueue {
             waitEnd.complete(null);
         });
         try {
-            awaitUnlessDeadlocked(waitEnd, timeout);
+            awaitUnlessDeadlocked(waitEnd);
         } finally {
             timer.cancel();
         }

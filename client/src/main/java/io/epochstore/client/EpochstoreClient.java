@@ -119,7 +119,7 @@ public final class EpochstoreClient implements AutoCloseable {
      * @throws RequestRefusedException if a node refuses the credentials
      */
     public static EpochstoreClient connect(ClientConfig config) {
-        var dispatcher = new CallDispatcher(new SystemTransport(config));
+        var dispatcher = new CallDispatcher(new SystemTransport(config), config.requestTimeout);
         try {
             return dispatcher.getLoop().awaitResult(startClient(config, dispatcher));
         } catch (EpochstoreException failure) {
@@ -130,7 +130,7 @@ public final class EpochstoreClient implements AutoCloseable {
 
     /** Connects as {@link #connect(ClientConfig)} does, but without blocking, and through a simulator's transport. */
     public static CompletableFuture<EpochstoreClient> connectAsync(ClientConfig config, NodeTransport transport) {
-        var dispatcher = new CallDispatcher(transport);
+        var dispatcher = new CallDispatcher(transport, config.requestTimeout);
         return dispatcher.getLoop().getCallbacks().toCallbackFuture(startClient(config, dispatcher));
     }
 
@@ -442,8 +442,7 @@ public final class EpochstoreClient implements AutoCloseable {
 
     private CompletableFuture<SegmentWriter> startWriter(
             long segmentId, UUID writerId, boolean idExposed, OptionalLong requestedSequence) {
-        return callbacks
-                .toCallbackFuture(writerOpener.openWriter(segmentId, writerId, requestedSequence.orElse(1) - 1))
+        return callbacks.toCallbackFuture(writerOpener.openWriter(segmentId, writerId, requestedSequence.orElse(1) - 1)
                 .thenApply(opened -> {
                     long firstSequence = requestedSequence.orElse(opened.getLastSequence() + 1);
                     // An older node does not check this before it fences.
@@ -456,7 +455,7 @@ public final class EpochstoreClient implements AutoCloseable {
                     var session = new WriterSession(appendPipeline, segmentId, writerId, opened, firstSequence);
                     var removal = new WriterRemoval(dispatcher, locateSegment(segmentId), session, idExposed);
                     return new SegmentWriter(appendPipeline, session, removal, firstSequence);
-                });
+                }));
     }
 
     private Subscription startSubscription(

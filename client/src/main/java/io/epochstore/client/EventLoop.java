@@ -25,10 +25,10 @@ final class EventLoop implements Executor {
     private @Nullable Thread loopThread;
 
     /** {@code failureHandler} runs on the loop with each exception that escapes a task. */
-    EventLoop(NodeTransport transport, Consumer<Throwable> failureHandler) {
+    EventLoop(NodeTransport transport, Duration requestTimeout, Consumer<Throwable> failureHandler) {
         this.transport = transport;
         this.failureHandler = failureHandler;
-        this.callbacks = new CallbackQueue(this, transport::executeCallback);
+        this.callbacks = new CallbackQueue(this, transport::executeCallback, requestTimeout);
         this.backgroundTasks = new BackgroundQueue(this, transport::nanoTime);
     }
 

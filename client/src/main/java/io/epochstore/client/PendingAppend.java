@@ -19,7 +19,7 @@ final class PendingAppend {
     final int sizeBytes;
 
     final int crc32c;
-    final CompletableFuture<AppendResult> result;
+    final CallbackFuture<AppendResult> result;
 
     /** Empty once the append is resolved, so that a queue that still holds it retains no payload. */
     ByteString payload;
@@ -40,7 +40,7 @@ final class PendingAppend {
             AppendAnnotation annotation,
             ByteString payload,
             int crc32c,
-            CompletableFuture<AppendResult> result) {
+            CallbackFuture<AppendResult> result) {
         this.writer = writer;
         this.sequence = sequence;
         this.expectedOffset = expectedOffset;

@@ -132,7 +132,7 @@ final class WriterSession {
         } else {
             try {
                 callbacks.awaitAppends(resolvedSequence.whenReached(sequence));
-                callbacks.awaitUnlessDeadlocked(deliveringSequence.whenReached(sequence), pipeline.getTimeout());
+                callbacks.awaitUnlessDeadlocked(deliveringSequence.whenReached(sequence));
             } catch (InterruptedException interrupt) {
                 throw new OutcomeUnknownException(EventLoop.restoreInterrupt());
             }
@@ -257,11 +257,7 @@ final class WriterSession {
         if (acknowledgedSequence == lastSequenceAtOpen) {
             verifiedReplay = VerifiedReplay.NONE;
         }
-        resolveAppend(append, () -> {
-            deliveringSequence.advanceTo(append.sequence);
-            append.result.complete(new AppendResult(append.sequence, offset));
-            deliveredSequence = append.sequence;
-        });
+        resolveAppend(append, CompletableFuture.completedFuture(new AppendResult(append.sequence, offset)));
         fillWindow();
         reportUploadWindow();
     }
@@ -354,16 +350,19 @@ final class WriterSession {
     }
 
     private void rejectAppend(PendingAppend append, EpochstoreException exception) {
-        resolveAppend(append, () -> {
-            deliveringSequence.advanceTo(append.sequence);
-            append.result.completeExceptionally(exception);
-        });
+        resolveAppend(append, CompletableFuture.failedFuture(exception));
     }
 
-    private void resolveAppend(PendingAppend append, Runnable completion) {
+    private void resolveAppend(PendingAppend append, CompletableFuture<AppendResult> outcome) {
         pipeline.getBuffer().release(bufferAccount, append.sizeBytes);
         append.payload = ByteString.EMPTY;
-        pipeline.getLoop().getCallbacks().queueCallback(completion);
+        pipeline.getLoop().getCallbacks().queueResult(append.result, outcome, () -> {
+            deliveringSequence.advanceTo(append.sequence);
+            append.result.deliverOutcome(outcome);
+            if (!outcome.isCompletedExceptionally()) {
+                deliveredSequence = append.sequence;
+            }
+        });
         resolvedSequence.advanceTo(append.sequence);
     }
 

@@ -320,9 +320,7 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         var callbacks = List.of(
                 first.thenRun(writer::flush),
                 first.thenRun(second::join),
-                first.thenRun(() -> first.thenCompose(result -> second)
-                        .thenApply(AppendResult::offset)
-                        .join()),
+                first.thenRun(() -> second.thenApply(AppendResult::offset).join()),
                 first.thenRun(
                         client.subscribe(SEGMENT_ID, 0, (offset, data) -> {}).getCompletion()::join),
                 first.thenRun(() -> client.truncateSegment(SEGMENT_ID, 0).join()));
@@ -347,7 +345,7 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
     }
 
     @Test
-    void callbackThatJoinsACombinedStageFails() throws Exception {
+    void callbackMayJoinAStageWithSeveralSources() throws Exception {
         SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
         var first = writer.append(PAYLOAD);
         var second = writer.append(PAYLOAD);
@@ -358,6 +356,9 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
                 () -> first.thenCombine(second, (earlier, later) -> later.offset()),
                 () -> first.thenAcceptBothAsync(second, (earlier, later) -> {}),
                 () -> first.runAfterBoth(second, () -> {}),
+                () -> first.thenCompose(result -> second).thenApply(AppendResult::offset),
+                () -> CompletableFuture.allOf(first, second),
+                () -> CompletableFuture.completedFuture(1).thenCompose(number -> second),
                 () -> first.thenComposeAsync(result -> second, delayedExecutor),
                 () -> failed.exceptionallyCompose(failure -> second));
         var callbacks = stageFactories.stream()
@@ -369,17 +370,20 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
 
         nodeA.takeAppends(2).forEach(append -> append.acknowledge(0));
 
-        callbacks.forEach(callback -> assertFailed(callback, IllegalStateException.class));
+        callbacks.forEach(callback -> assertThat(callback).succeedsWithin(Duration.ofSeconds(10)));
         assertThat(independent.join()).isEqualTo(7);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"join", "get", "timedGet", "thenAcceptAsync"})
+    @ValueSource(strings = {"join", "get", "timedGet", "thenAcceptAsync", "thenComposeAsync", "thenCombineAsync"})
     void otherThreadRunsNoSynchronousCallback(String method) throws Exception {
         var threadNames = listCallbackThreads((result, executor) -> switch (method) {
             case "join" -> result.join();
             case "get" -> result.get();
             case "timedGet" -> result.get(1, TimeUnit.MINUTES);
+            case "thenComposeAsync" -> result.thenComposeAsync(CompletableFuture::completedFuture, executor);
+            case "thenCombineAsync" ->
+                CompletableFuture.completedFuture(1).thenCombineAsync(result, (number, value) -> number, executor);
             default -> result.thenAcceptAsync(value -> {}, executor);
         });
 
@@ -387,14 +391,15 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
     }
 
     @Test
-    void composedAsynchronousStageRunsNoSynchronousCallback() throws Exception {
-        var threadNames = listCallbackThreads(
-                (result, executor) -> result.thenComposeAsync(CompletableFuture::completedFuture, executor)
-                        .isDone());
+    void longChainOfStagesNeedsNoDeepStack() throws Exception {
+        CompletableFuture<Integer> stage = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD).thenApply(result -> 0);
+        for (int index = 0; index < 100_000; index++) {
+            stage = stage.thenApply(count -> count + 1);
+        }
 
-        KnownBug.expectFailure(
-                "bug-other-thread-runs-callback",
-                () -> assertThat(threadNames).containsOnly("epochstore-client-callback"));
+        nodeA.takeAppend().acknowledge(0);
+
+        assertThat(stage.join()).isEqualTo(100_000);
     }
 
     @Test
@@ -413,7 +418,7 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         first.complete(result.thenApplyAsync(value -> release.join()));
         nodeA.takeAppend().acknowledge(0);
 
-        waitUntil(() -> joining.join().getState() == Thread.State.TIMED_WAITING);
+        waitUntil(() -> joining.join().getState() == Thread.State.WAITING);
         release.complete(7L);
 
         assertThat(last).succeedsWithin(Duration.ofSeconds(10)).isEqualTo(7L);
@@ -456,45 +461,49 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
     }
 
     @Test
-    void callbackThatJoinsAllOfFails() throws Exception {
+    void callbackThatJoinsAllOfReturnsBeforeLaterCallbacksRun() throws Exception {
         SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
         var first = writer.append(PAYLOAD);
         var second = writer.append(PAYLOAD);
         var combined = CompletableFuture.allOf(first, second);
-        var started = new CompletableFuture<Void>();
-        var callback = first.thenRun(() -> {
-            started.complete(null);
+        var laterCallback = second.thenApply(result -> Thread.currentThread().getName());
+        var callback = first.thenApply(result -> {
             combined.join();
+            return laterCallback.isDone();
         });
-        nodeA.takeAppends(2).forEach(append -> append.acknowledge(0));
-        started.join();
 
-        KnownBug.expectFailure(
-                "bug-composed-join-deadlocks",
-                () -> assertThat(callback.handle((value, failure) -> failure))
-                        .succeedsWithin(Duration.ofSeconds(1))
-                        .isNotNull());
-        combined.complete(null);
-        second.join();
+        nodeA.takeAppends(2).forEach(append -> append.acknowledge(0));
+
+        waitUntil(first::isDone);
+        assertThat(callback).succeedsWithin(Duration.ofSeconds(1)).isEqualTo(false);
+        assertThat(laterCallback.join()).isEqualTo("epochstore-client-callback");
     }
 
     @Test
-    void callbackThatJoinsAnotherStageOfItsFutureDoesNotDeadlock() throws Exception {
+    void callbackThatJoinsAllOfLaterCallbacksFailsAfterTheRequestTimeout() throws Exception {
+        reconnectClient(createConfig().setRequestTimeout(Duration.ofSeconds(1)));
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+        var first = writer.append(PAYLOAD);
+        var recordedSequence = new CompletableFuture<Long>();
+        var laterCallback = writer.append(PAYLOAD).thenApply(AppendResult::sequence).thenAccept(recordedSequence::complete);
+        var callback = first.thenRun(CompletableFuture.allOf(laterCallback)::join);
+
+        nodeA.takeAppends(2).forEach(append -> append.acknowledge(0));
+
+        assertFailed(callback, IllegalStateException.class);
+        assertThat(recordedSequence.join()).isEqualTo(2);
+    }
+
+    @Test
+    void callbackThatJoinsAnotherStageOfItsFutureFails() throws Exception {
         var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
         var offset = result.thenApply(AppendResult::offset);
-        var started = new CompletableFuture<Void>();
-        var callback = result.thenRun(() -> {
-            started.complete(null);
-            offset.join();
-        });
-        nodeA.takeAppend().acknowledge(0);
-        started.join();
+        var callback = result.thenRun(offset::join);
 
-        KnownBug.expectFailure(
-                "bug-composed-join-deadlocks",
-                () -> assertThat(callback.handle((value, failure) -> true)).succeedsWithin(Duration.ofSeconds(1)));
-        offset.complete(0L);
-        callback.join();
+        nodeA.takeAppend().acknowledge(5);
+
+        assertFailed(callback, IllegalStateException.class);
+        assertThat(offset.join()).isEqualTo(5);
     }
 
     @Test

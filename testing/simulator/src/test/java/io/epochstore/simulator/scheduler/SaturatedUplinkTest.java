@@ -34,7 +34,7 @@ class SaturatedUplinkTest {
         runScenario(50e6, node -> {
             assertThat(node.maxProbeMillis).isLessThan(500);
             assertThat(node.getRate(RequestClass.APPEND)).isGreaterThan(48e6);
-            assertThat(node.getRate(RequestClass.CHECKPOINT)).isGreaterThan(node.getRate(RequestClass.COMPACTION) * 0.9);
+            assertThat(node.getRate(RequestClass.CHECKPOINT)).isGreaterThan(node.getRate(RequestClass.COMPACTION) * 2);
             assertThat(node.getTotalRate()).isGreaterThan(110e6);
         });
     }
@@ -42,7 +42,7 @@ class SaturatedUplinkTest {
     @Test
     void logBeyondTheLinkWaitsOutsideIt() {
         runScenario(200e6, node -> {
-            assertThat(node.maxProbeMillis).isLessThan(2000);
+            assertThat(node.maxProbeMillis).isLessThan(1200);
             assertThat(node.getTotalRate()).isGreaterThan(110e6);
         });
     }
@@ -56,7 +56,6 @@ class SaturatedUplinkTest {
             node.maxProbeMillis = 0;
             node.tasks.sleep(Duration.ofSeconds(MEASURED_SECONDS));
             node.tasks.cancel();
-            System.out.println("DBG " + node.maxProbeMillis + " " + node.storedBytes);
             check.accept(node);
         });
     }
