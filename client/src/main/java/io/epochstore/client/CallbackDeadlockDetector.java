@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -150,7 +149,8 @@ final class CallbackDeadlockDetector {
                     && callbackDuration.compareTo(requestTimeout) >= 0
                     && waiter.deadlock().complete(null)) {
                 LOG.warn(
-                        "flush or close returns although a callback has not returned within {} ms", requestTimeout.toMillis());
+                        "flush or close returns although a callback has not returned within {} ms",
+                        requestTimeout.toMillis());
             }
         }
     }
@@ -170,6 +170,5 @@ final class CallbackDeadlockDetector {
         return info == null || info.getThreadState() == Thread.State.TIMED_WAITING ? -1 : info.getLockOwnerId();
     }
 
-    private record Waiter(
-            CompletableFuture<Void> deadlock, boolean expires) {}
+    private record Waiter(CompletableFuture<Void> deadlock, boolean expires) {}
 }

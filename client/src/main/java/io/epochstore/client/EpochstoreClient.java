@@ -442,7 +442,8 @@ public final class EpochstoreClient implements AutoCloseable {
 
     private CompletableFuture<SegmentWriter> startWriter(
             long segmentId, UUID writerId, boolean idExposed, OptionalLong requestedSequence) {
-        return callbacks.toCallbackFuture(writerOpener.openWriter(segmentId, writerId, requestedSequence.orElse(1) - 1)
+        return callbacks.toCallbackFuture(writerOpener
+                .openWriter(segmentId, writerId, requestedSequence.orElse(1) - 1)
                 .thenApply(opened -> {
                     long firstSequence = requestedSequence.orElse(opened.getLastSequence() + 1);
                     // An older node does not check this before it fences.

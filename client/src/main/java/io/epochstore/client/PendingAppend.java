@@ -2,7 +2,6 @@ package io.epochstore.client;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.v1.AppendAnnotation;
-import java.util.concurrent.CompletableFuture;
 
 /** An append from its submission to its result. Confined to the event loop once it is submitted. */
 final class PendingAppend {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.RemoveWriterResponse;
@@ -392,7 +391,8 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
 
     @Test
     void longChainOfStagesNeedsNoDeepStack() throws Exception {
-        CompletableFuture<Integer> stage = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD).thenApply(result -> 0);
+        CompletableFuture<Integer> stage =
+                openWriter(nodeA, SEGMENT_ID).append(PAYLOAD).thenApply(result -> 0);
         for (int index = 0; index < 100_000; index++) {
             stage = stage.thenApply(count -> count + 1);
         }
@@ -485,7 +485,8 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
         var first = writer.append(PAYLOAD);
         var recordedSequence = new CompletableFuture<Long>();
-        var laterCallback = writer.append(PAYLOAD).thenApply(AppendResult::sequence).thenAccept(recordedSequence::complete);
+        var laterCallback =
+                writer.append(PAYLOAD).thenApply(AppendResult::sequence).thenAccept(recordedSequence::complete);
         var callback = first.thenRun(CompletableFuture.allOf(laterCallback)::join);
 
         nodeA.takeAppends(2).forEach(append -> append.acknowledge(0));

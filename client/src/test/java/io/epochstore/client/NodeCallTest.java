@@ -35,7 +35,10 @@ class NodeCallTest {
                     .directExecutor()
                     .disableRetry()
                     .build();
-            var loop = new EventLoop(new SystemTransport(new ClientConfig(List.of(node.getAddress()))), Duration.ofMinutes(2), events::add);
+            var loop = new EventLoop(
+                    new SystemTransport(new ClientConfig(List.of(node.getAddress()))),
+                    Duration.ofMinutes(2),
+                    events::add);
             var call = new NodeCall<>(
                     loop,
                     node.getAddress(),

@@ -324,7 +324,7 @@ public final class MemoryBudget {
             return remainingBytes >= 0;
         } else if (isLight(tenant, bytes)) {
             return usedBytes + bytes - reserveBytes <= getCapacityBytes()
-                    && (urgency == Urgency.CONTROL || bytes <= pool.getFreeBytes(priority, Long.MAX_VALUE));
+                    && (urgency == Urgency.CONTROL || bytes <= pool.getLightTenantFreeBytes(priority));
         }
         long heldBytes = getHeldBytes(tenant);
         return heldBytes < tenantLimitBytes && Math.ceilDiv(heldBytes + bytes, urgency.freeMultiple) <= remainingBytes;

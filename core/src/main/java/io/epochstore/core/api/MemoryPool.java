@@ -78,6 +78,14 @@ public final class MemoryPool {
         return limitBytes - Math.max(chargedBytes, allocatedBytes.getAsLong());
     }
 
+    /**
+     * Returns what a light tenant may still charge. For appends, that is less than an overdraft, so that the requests which are
+     * in transit when the node stops reading need not be refused and sent again.
+     */
+    long getLightTenantFreeBytes(Priority priority) {
+        return getFreeBytes(priority, priority == Priority.LOW ? shareBytes / 4 : shareBytes);
+    }
+
     synchronized void addCharge(long bytes) {
         chargedBytes += bytes;
     }

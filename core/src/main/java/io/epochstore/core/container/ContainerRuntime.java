@@ -29,6 +29,7 @@ import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
 import io.epochstore.core.witness.ContainerWitness;
 import io.epochstore.core.witness.Witness;
+import io.epochstore.core.write.checkpoint.CheckpointSlots;
 import io.epochstore.core.write.checkpoint.DirectChunkPolicy;
 import io.epochstore.core.write.command.RowCacheBudget;
 import io.epochstore.core.write.commit.CommitSchedule;
@@ -97,6 +98,7 @@ public final class ContainerRuntime implements ContainerFactory {
         this.cluster = cluster;
         MemoryPool memoryPool = MemoryPool.ofAllocator(memory.poolBytes(), allocator);
         var compactionMemory = new CompactionMemory(memoryPool, memory.appendBytes(), memory.compactionBytes());
+        var appendMemory = new AppendMemory(compactionMemory.getAppendBudget());
         var schedulers = new StoreSchedulers(buckets::getBucket, environment, config.store());
         var probeSessions = new BucketSessions(schedulers, RetryPolicy.NONE);
         this.node = new NodeResources(
@@ -108,11 +110,13 @@ public final class ContainerRuntime implements ContainerFactory {
                 cluster.clusterId(),
                 nodeId,
                 config,
-                new AppendMemory(compactionMemory.getAppendBudget()),
+                appendMemory,
                 memoryPool.createBudget(memory.recoveryBytes(), Priority.NORMAL),
                 new ReadResources(memoryPool.createBudget(memory.readBytes(), Priority.NORMAL), config.read()),
                 compactionMemory,
                 new DirectChunkPolicy(config.checkpoint().segmentChunkBytes()),
+                new CheckpointSlots(
+                        environment.clock(), config.checkpoint().maxDelay(), appendMemory::getServedContainerCount),
                 new SegmentChunkEncoder(
                         config.segmentChunks(),
                         config.compaction().smallChunkBytes(),

@@ -10,6 +10,7 @@ import io.epochstore.core.maintenance.retention.WallClockHistory;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.witness.Witness;
+import io.epochstore.core.write.checkpoint.CheckpointSlots;
 import io.epochstore.core.write.checkpoint.DirectChunkPolicy;
 import io.epochstore.core.write.command.RowCacheBudget;
 import io.epochstore.core.write.commit.CommitSchedule;
@@ -38,6 +39,7 @@ record NodeResources(
         ReadResources reads,
         CompactionMemory compactionMemory,
         DirectChunkPolicy directChunks,
+        CheckpointSlots checkpointSlots,
         SegmentChunkEncoder chunkEncoder,
         BlockCache blockCache,
         RowCacheBudget rowCacheBudget,

@@ -12,6 +12,15 @@ class MemoryBudgetTest {
     private final MemoryBudget budget = MemoryBudget.createStandalone(100);
 
     @Test
+    void requestsInTransitFitAfterLightTenantsHaveBeenPaused() {
+        MemoryBudget appends = new MemoryPool(16_000, () -> 12_300).createBudget(12_000, MemoryPool.Priority.LOW);
+        appends.charge(10_000);
+
+        assertThat(appends.whenAvailable("light", 10)).isNotDone();
+        assertThat(appends.tryAcquire(600, /* overdraftBytes= */ 3000)).isTrue();
+    }
+
+    @Test
     void grantsWaitersInOrderAndSkipsCancelledOnes() {
         assertThat(budget.acquire(90)).isCompleted();
         CompletableFuture<Void> cancelled = budget.acquire(100);

@@ -26,6 +26,10 @@ public final class OneShotTimer {
         }
     }
 
+    public boolean isRunning() {
+        return pending != null;
+    }
+
     public void cancel() {
         if (pending != null) {
             pending.cancel();

@@ -98,7 +98,8 @@ class SaturatedUplinkTest {
                 long startMillis = simulation.getTimeMillis();
                 tasks.sleep(TICK);
                 tasks.await(session.acquireCreatePermit("log"));
-                int sizeBytes = (int) Math.min(CHUNK_BYTES, (simulation.getTimeMillis() - startMillis) * bytesPerSecond / 1000);
+                int sizeBytes =
+                        (int) Math.min(CHUNK_BYTES, (simulation.getTimeMillis() - startMillis) * bytesPerSecond / 1000);
                 Futures.addListener(
                         session.createAsync("log", ZEROS.slice(0, sizeBytes), tasks),
                         () -> storedBytes.merge(RequestClass.APPEND, (long) sizeBytes, Long::sum));
