@@ -106,8 +106,8 @@ class HttpTransportTest {
             for (int round = 0; round < 50; round++) {
                 for (EventExecutor loop : twoLoops) {
                     var head = new RequestHead(HttpMethod.PUT, "/fixed", "Host: test\r\n");
-                    HttpTransport.awaitResponse(loop.submit(() -> transport.send(head, Unpooled.EMPTY_BUFFER))
-                                    .get())
+                    HttpTransport.awaitResponse(CompletableFuture.completedFuture(head)
+                                    .thenComposeAsync(request -> transport.send(request, Unpooled.EMPTY_BUFFER), loop))
                             .release();
                 }
             }
