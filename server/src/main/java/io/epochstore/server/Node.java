@@ -76,7 +76,7 @@ public final class Node implements AutoCloseable {
                 registry,
                 buckets,
                 bucketConnector,
-                new CuratorSession(config.zookeeper(), config.zookeeperSecurity()),
+                new CuratorSession(config.zookeeper(), config.zookeeperSecurity(), eventLoops),
                 new NettyPeerChannelFactory(eventLoops, config.bindAddress().getAddress(), config.security()));
         this.assembly = new NodeAssembly(
                 self, httpListener.getUrl(self.getClientAddress()), cluster, config.containerConfig(), platform);

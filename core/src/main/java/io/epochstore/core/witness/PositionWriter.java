@@ -1,5 +1,7 @@
 package io.epochstore.core.witness;
 
+import com.google.common.collect.Lists;
+import org.slf4j.event.Level;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import io.epochstore.core.api.TakeoverHint;
@@ -147,7 +149,7 @@ final class PositionWriter {
         if (owned.needsWrites() && unwritten.add(owned) && !writing) {
             writing = true;
             // The commits whose PUTs the loop has just completed are ahead in its queue, and so join the first batch.
-            tickExecutor.execute(() -> scheduler.start("witness-write", this::writeBatches));
+            tickExecutor.execute(this::scheduleBatch);
         }
     }
 
@@ -175,19 +177,25 @@ final class PositionWriter {
         }
     }
 
-    private void writeBatches() {
-        for (List<Write> batch = awaitBatch(); !batch.isEmpty(); batch = awaitBatch()) {
-            endBatch(batch, tryWriteBatch(batch));
+    private void scheduleBatch() {
+        Duration delay = computeBatchDelay();
+        if (delay.isPositive()) {
+            var _ = tickExecutor.schedule(delay, this::startBatch);
+        } else {
+            startBatch();
         }
     }
 
-    /** Sleeps only if a batch would start too early, since most tasks end after their first. */
-    private List<Write> awaitBatch() {
-        Duration delay = computeBatchDelay();
-        if (delay.isPositive()) {
-            scheduler.sleep(delay);
+    private void startBatch() {
+        List<Write> batch = takeBatch();
+        if (batch.isEmpty()) {
+            return;
         }
-        return takeBatch();
+        try {
+            Futures.addCallback(writeBatch(batch), _ -> endBatch(batch, true), failure -> failBatch(batch, failure));
+        } catch (RuntimeException | OutOfMemoryError failure) {
+            failBatch(batch, failure);
+        }
     }
 
     private synchronized List<Write> takeBatch() {
@@ -218,34 +226,45 @@ final class PositionWriter {
         return batch;
     }
 
-    /** Returns whether the witness has answered. Blocks. */
-    private boolean tryWriteBatch(List<Write> batch) {
-        try {
-            int concurrency = batch.stream().allMatch(write -> write.cached() != null) ? 1 : MAX_CONCURRENT_READS;
-            List<Update> updates =
-                    Parallel.map(scheduler, "witness-read", concurrency, batch, this::prepareUpdate).stream()
-                            .flatMap(Optional::stream)
-                            .toList();
-            if (!updates.isEmpty()) {
-                onResponse(
-                        updates,
-                        store.compareAndSet(
-                                selectRegisters(updates, /* changed= */ true),
-                                selectRegisters(updates, /* changed= */ false)));
+    /** Starts a task only if registers must be read, since waking its thread costs more than the write. */
+    private CompletableFuture<Void> writeBatch(List<Write> batch) {
+        for (Write write : batch) {
+            if (write.cached() == null) {
+                return scheduler
+                        .fork("witness-read", () -> Parallel.map(scheduler, "witness-read", MAX_CONCURRENT_READS, batch, this::prepareUpdate))
+                        .thenCompose(this::writeUpdates);
             }
-            return true;
-        } catch (CancellationException stopping) {
-            throw stopping;
-        } catch (WitnessUnavailableException failure) {
-            LOG.debug("A write of {} committed positions failed", batch.size(), failure);
-            return false;
-        } catch (RuntimeException | OutOfMemoryError defect) {
-            LOG.error("A write of {} committed positions failed", batch.size(), defect);
-            return false;
         }
+        return writeUpdates(Lists.transform(batch, this::prepareUpdate));
     }
 
-    /** Returns empty if no write is needed, or if the register rejects the claim, which fails the waiting commits. Blocks. */
+    private CompletableFuture<Void> writeUpdates(List<Optional<Update>> candidates) {
+        List<Update> updates = new ArrayList<>();
+        List<Register> changed = new ArrayList<>();
+        List<Register> checked = new ArrayList<>();
+        for (Optional<Update> candidate : candidates) {
+            if (candidate.isPresent()) {
+                Update update = candidate.get();
+                updates.add(update);
+                (update.changes() ? changed : checked).add(update.next());
+            }
+        }
+        return updates.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : store.compareAndSetAsync(changed, checked, scheduler).thenAccept(written -> onResponse(updates, written));
+    }
+
+    private void failBatch(List<Write> batch, Throwable failure) {
+        if (failure instanceof CancellationException) {
+            return;
+        }
+        LOG.atLevel(failure instanceof WitnessUnavailableException ? Level.DEBUG : Level.ERROR)
+                .setCause(failure)
+                .log("A write of {} committed positions failed", batch.size());
+        endBatch(batch, false);
+    }
+
+    /** Returns empty if no write is needed, or if the register rejects the claim, which fails the waiting commits. Blocks unless the register is cached. */
     private Optional<Update> prepareUpdate(Write write) {
         Register register = write.cached();
         if (register == null) {
@@ -264,13 +283,6 @@ final class PositionWriter {
         return write.awaited() || changes
                 ? Optional.of(new Update(write, register.withContent(next), changes))
                 : Optional.empty();
-    }
-
-    private static List<Register> selectRegisters(List<Update> updates, boolean changed) {
-        return updates.stream()
-                .filter(update -> update.changes() == changed)
-                .map(Update::next)
-                .toList();
     }
 
     private void onResponse(List<Update> updates, boolean written) {
@@ -292,7 +304,7 @@ final class PositionWriter {
         });
     }
 
-    /** Repeats a batch that has failed or timed out. */
+    /** Starts the next batch, which repeats this one if it has failed or timed out. */
     private void endBatch(List<Write> batch, boolean answered) {
         runLocked(completions -> {
             outage.endBatch(answered);
@@ -307,6 +319,7 @@ final class PositionWriter {
                 LOG.info("The witness in ZooKeeper answers again");
             }
         });
+        tickExecutor.execute(this::scheduleBatch);
     }
 
     private synchronized Duration computeBatchDelay() {

@@ -1,5 +1,7 @@
 package io.epochstore.core.witness;
 
+import java.util.concurrent.CompletableFuture;
+import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
 
@@ -24,6 +26,12 @@ public interface WitnessStore {
 
     /** Writes the contents of all {@code written} atomically, or returns false if any of them or of {@code checked} has another version now. */
     boolean compareAndSet(List<Register> written, List<Register> checked);
+
+    /** Like {@link #compareAndSet}, but does not block. A result of false does not prove that nothing was written. */
+    default CompletableFuture<Boolean> compareAndSetAsync(
+            List<Register> written, List<Register> checked, Scheduler scheduler) {
+        return scheduler.fork("witness-write", () -> compareAndSet(written, checked));
+    }
 
     /** Runs {@code listener}, which must not block, whenever the registers may have returned to an earlier state. */
     void addResetListener(Runnable listener);

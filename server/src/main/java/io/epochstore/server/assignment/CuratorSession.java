@@ -1,5 +1,18 @@
 package io.epochstore.server.assignment;
 
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import java.util.function.Supplier;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.curator.utils.ZookeeperFactory;
+import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.net.InetSocketAddress;
+import java.io.IOException;
+import io.epochstore.runtime.eventloop.EventLoopPool;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.Futures;
 import com.google.protobuf.ByteString;
 import io.epochstore.server.security.ZooKeeperSecurity;
 import java.util.ArrayList;
@@ -31,29 +44,50 @@ public final class CuratorSession implements ZooKeeperSession {
 
     private final CuratorFramework curator;
     private final boolean authenticated;
+    private final TransactionConnector transactions;
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("coordinator").daemon().factory());
 
+    /** Creates a session with a single connection. */
     public CuratorSession(String connectString, ZooKeeperSecurity security) {
-        this(
-                security.createCuratorBuilder(connectString)
-                        // The addresses in the ensemble's own configuration may be unreachable from this node.
-                        .ensembleTracker(false)
-                        .sessionTimeoutMs(SESSION_TIMEOUT_MILLIS)
-                        .connectionTimeoutMs(CONNECTION_TIMEOUT_MILLIS)
-                        .retryPolicy(new RetryNTimes(0, 0))
-                        .build(),
-                security.isAuthenticated());
+        this(configureCurator(connectString, security).build(), security.isAuthenticated(), Optional::empty);
+    }
+
+    /** Creates a session whose frequent {@link #setDataAsync} calls use a second connection, on one of {@code eventLoops}. */
+    public CuratorSession(String connectString, ZooKeeperSecurity security, EventLoopPool eventLoops) {
+        this(connectString, security, eventLoops, new ServerTracker());
     }
 
     CuratorSession(CuratorFramework curator) {
-        this(curator, /* authenticated= */ false);
+        this(curator, /* authenticated= */ false, Optional::empty);
     }
 
-    private CuratorSession(CuratorFramework curator, boolean authenticated) {
+    private CuratorSession(
+            String connectString, ZooKeeperSecurity security, EventLoopPool eventLoops, ServerTracker servers) {
+        this(
+                configureCurator(connectString, security).zookeeperFactory(servers).build(),
+                security.isAuthenticated(),
+                () -> servers.findServer().map(server -> new TransactionConnection(server, security, eventLoops.next())));
+    }
+
+    private CuratorSession(
+            CuratorFramework curator, boolean authenticated, Supplier<Optional<TransactionConnection>> connectionFactory) {
         this.authenticated = authenticated;
         this.curator = curator;
-        curator.getConnectionStateListenable().addListener((_, state) -> LOG.info("ZooKeeper connection is {}", state));
+        this.transactions = new TransactionConnector(connectionFactory);
+        curator.getConnectionStateListenable().addListener((_, state) -> {
+            transactions.closeConnection();
+            LOG.info("ZooKeeper connection is {}", state);
+        });
+    }
+
+    private static CuratorFrameworkFactory.Builder configureCurator(String connectString, ZooKeeperSecurity security) {
+        return security.createCuratorBuilder(connectString)
+                // The addresses in the ensemble's own configuration may be unreachable from this node.
+                .ensembleTracker(false)
+                .sessionTimeoutMs(SESSION_TIMEOUT_MILLIS)
+                .connectionTimeoutMs(CONNECTION_TIMEOUT_MILLIS)
+                .retryPolicy(new RetryNTimes(0, 0));
     }
 
     @Override
@@ -64,6 +98,12 @@ public final class CuratorSession implements ZooKeeperSession {
     @Override
     public void addConnectionListener(Runnable listener) {
         curator.getConnectionStateListenable().addListener((_, _) -> listener.run());
+    }
+
+    @Override
+    public void addWriteConnectionListener(Runnable listener) {
+        addConnectionListener(listener);
+        transactions.addConnectionListener(listener);
     }
 
     @Override
@@ -100,9 +140,30 @@ public final class CuratorSession implements ZooKeeperSession {
         curator.create().compressed().creatingParentsIfNeeded().withMode(mode).forPath(path, data.toByteArray());
     }
 
-    /** Bypasses Curator, whose builders and compressor cost more than the request, since every commit waits for this. */
     @Override
     public void setData(List<Update> updates) throws Exception {
+        curator.getZookeeperClient().getZooKeeper().multi(toOperations(updates));
+    }
+
+    /** Only the session's own connection decides that ZooKeeper is unavailable, so any other failure repeats the transaction there. */
+    @Override
+    public CompletableFuture<Void> setDataAsync(List<Update> updates, Scheduler scheduler) {
+        TransactionConnection connection = transactions.selectConnection();
+        if (connection == null) {
+            return ZooKeeperSession.super.setDataAsync(updates, scheduler);
+        }
+        return connection.sendTransaction(toOperations(updates)).exceptionallyCompose(failure -> {
+            if (ZooKeeperSession.isConflict(failure)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            LOG.debug("A transaction failed, and is repeated in the session", failure);
+            connection.close();
+            return ZooKeeperSession.super.setDataAsync(updates, scheduler);
+        });
+    }
+
+    /** Bypasses Curator, whose builders and compressor cost more than the request, since every commit waits for this. */
+    private List<Op> toOperations(List<Update> updates) {
         List<Op> operations = new ArrayList<>();
         for (Update update : updates) {
             ByteString data = update.data();
@@ -112,7 +173,7 @@ public final class CuratorSession implements ZooKeeperSession {
                             ? Op.check(path, update.expectedVersion())
                             : Op.setData(path, ZnodeGzip.encode(data.toByteArray()), update.expectedVersion()));
         }
-        curator.getZookeeperClient().getZooKeeper().multi(operations);
+        return operations;
     }
 
     @Override
@@ -173,5 +234,6 @@ public final class CuratorSession implements ZooKeeperSession {
     public void close() {
         executor.shutdown();
         curator.close();
+        transactions.closeConnection();
     }
 }

@@ -1,5 +1,9 @@
 package io.epochstore.server.assignment;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.Futures;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochstore.core.witness.WitnessRecord;
@@ -47,24 +51,27 @@ final class PositionZnodes implements WitnessStore {
 
     @Override
     public boolean compareAndSet(List<Register> written, List<Register> checked) {
-        List<Update> updates = Stream.concat(
-                        written.stream().map(register -> toUpdate(register, encodeRecord(register.content()))),
-                        checked.stream().map(register -> toUpdate(register, null)))
-                .toList();
         return executeRequest(() -> {
             try {
-                session.setData(updates);
+                session.setData(toUpdates(written, checked));
                 return true;
-            } catch (KeeperException.BadVersionException | KeeperException.NoNodeException _) {
-                return false;
+            } catch (KeeperException failure) {
+                return translateFailedWrite(failure);
             }
         });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> compareAndSetAsync(
+            List<Register> written, List<Register> checked, Scheduler scheduler) {
+        return executeRequest(() -> session.setDataAsync(toUpdates(written, checked), scheduler))
+                .handle((_, failure) -> failure == null || translateFailedWrite(Futures.unwrap(failure)));
     }
 
     /** A session can survive the restore of ZooKeeper's data, but a connection cannot. */
     @Override
     public void addResetListener(Runnable listener) {
-        session.addConnectionListener(listener);
+        session.addWriteConnectionListener(listener);
     }
 
     @Override
@@ -96,11 +103,36 @@ final class PositionZnodes implements WitnessStore {
         }
         try {
             return request.call();
-        } catch (CancellationException stopping) {
-            throw stopping;
         } catch (Exception failure) {
-            throw new WitnessUnavailableException("ZooKeeper request failed: " + failure.getMessage(), failure);
+            throw translateFailure(failure);
         }
+    }
+
+    /** Returns false for a conflict, and otherwise throws. */
+    private static boolean translateFailedWrite(Throwable failure) {
+        if (ZooKeeperSession.isConflict(failure)) {
+            return false;
+        }
+        throw translateFailure(failure);
+    }
+
+    private static RuntimeException translateFailure(Throwable failure) {
+        return switch (failure) {
+            case CancellationException stopping -> stopping;
+            case WitnessUnavailableException unavailable -> unavailable;
+            default -> new WitnessUnavailableException("ZooKeeper request failed: " + failure.getMessage(), failure);
+        };
+    }
+
+    private List<Update> toUpdates(List<Register> written, List<Register> checked) {
+        List<Update> updates = new ArrayList<>();
+        for (Register register : written) {
+            updates.add(toUpdate(register, encodeRecord(register.content())));
+        }
+        for (Register register : checked) {
+            updates.add(toUpdate(register, null));
+        }
+        return updates;
     }
 
     private Update toUpdate(Register register, @Nullable ByteString data) {

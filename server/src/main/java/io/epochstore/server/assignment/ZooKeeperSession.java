@@ -1,5 +1,8 @@
 package io.epochstore.server.assignment;
 
+import io.epochstore.runtime.Scheduler;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -21,6 +24,11 @@ public interface ZooKeeperSession extends AutoCloseable {
 
     /** One write of a transaction. Without {@code data}, it only checks the version. */
     record Update(String path, @Nullable ByteString data, int expectedVersion) {}
+
+    /** Returns whether {@code failure} shows that a znode of a transaction is absent or has another version. */
+    static boolean isConflict(Throwable failure) {
+        return failure instanceof KeeperException.BadVersionException || failure instanceof KeeperException.NoNodeException;
+    }
 
     /** Connects in the background. */
     void start();
@@ -44,6 +52,25 @@ public interface ZooKeeperSession extends AutoCloseable {
 
     /** Applies all of {@code updates} or none. */
     void setData(List<Update> updates) throws Exception;
+
+    /**
+     * Like {@link #setData}, but does not block. It may make a second attempt, so each update must have an expected version. A
+     * version mismatch may then be the effect of the first attempt.
+     */
+    default CompletableFuture<Void> setDataAsync(List<Update> updates, Scheduler scheduler) {
+        return scheduler.forkAction("zookeeper-write", () -> {
+            try {
+                setData(updates);
+            } catch (Exception failure) {
+                throw new CompletionException(failure);
+            }
+        });
+    }
+
+    /** Like {@link #addConnectionListener}, and also for each further connection that {@link #setDataAsync} establishes. */
+    default void addWriteConnectionListener(Runnable listener) {
+        addConnectionListener(listener);
+    }
 
     /**
      * Gives the znodes at and below {@code path} that anyone may access the ACL of new ones. Changes nothing and returns

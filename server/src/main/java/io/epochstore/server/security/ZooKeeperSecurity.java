@@ -1,5 +1,9 @@
 package io.epochstore.server.security;
 
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLEngine;
+import java.util.Optional;
+import java.net.InetSocketAddress;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** How a node authenticates to ZooKeeper. An authenticated node creates znodes that only its identities can access. */
 public final class ZooKeeperSecurity {
     public static final ZooKeeperSecurity NONE = new ZooKeeperSecurity(null, null);
+    public static final String DIGEST_SCHEME = "digest";
 
     private static final Pattern CREDENTIALS = Pattern.compile("[!-9;-~]+:.+");
 
@@ -40,6 +45,23 @@ public final class ZooKeeperSecurity {
         this.digestCredentials = digestCredentials;
     }
 
+    public Optional<byte[]> findDigestCredentials() {
+        return Optional.ofNullable(digestCredentials).map(credentials -> credentials.getBytes(UTF_8));
+    }
+
+    /** Returns the client's side of a TLS connection that verifies the host name of {@code server}, or empty for plaintext. */
+    public Optional<SSLEngine> createTlsEngine(InetSocketAddress server) {
+        if (identity == null) {
+            return Optional.empty();
+        }
+        SSLEngine engine = identity.getContext().createSSLEngine(server.getHostString(), server.getPort());
+        engine.setUseClientMode(true);
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        engine.setSSLParameters(parameters);
+        return Optional.of(engine);
+    }
+
     public boolean isAuthenticated() {
         return identity != null || digestCredentials != null;
     }
@@ -56,9 +78,7 @@ public final class ZooKeeperSecurity {
         if (identity != null) {
             builder.zkClientConfig(new ZooKeeperTlsConfig(identity.getContext()));
         }
-        if (digestCredentials != null) {
-            builder.authorization("digest", digestCredentials.getBytes(UTF_8));
-        }
+        findDigestCredentials().ifPresent(credentials -> builder.authorization(DIGEST_SCHEME, credentials));
         return isAuthenticated()
                 ? builder.aclProvider(
                         new CreatorAclProvider(ZKPaths.split(chroot).size() + 1))

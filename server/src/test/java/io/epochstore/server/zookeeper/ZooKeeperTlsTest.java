@@ -1,5 +1,14 @@
 package io.epochstore.server.zookeeper;
 
+import org.junit.jupiter.api.Timeout;
+import org.apache.zookeeper.CreateMode;
+import java.util.concurrent.CountDownLatch;
+import java.util.List;
+import io.epochstore.server.assignment.ZooKeeperSession.Update;
+import io.epochstore.server.assignment.CuratorSession;
+import io.epochstore.runtime.eventloop.EventLoopPool;
+import io.epochstore.runtime.SystemEnvironment;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
@@ -66,6 +75,30 @@ class ZooKeeperTlsTest {
         try (EmbeddedZooKeeper server = startServer("other.invalid")) {
             assertThat(tryConnect(issueIdentity("client", oldAuthority, HOST), server, 3))
                     .isFalse();
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void frequentWritesGetATlsConnectionOfTheirOwn() throws Exception {
+        var security = new ZooKeeperSecurity(issueIdentity("client", oldAuthority, HOST), null);
+        try (var eventLoops = new EventLoopPool("test-loop", 1);
+                EmbeddedZooKeeper server = startServer(HOST);
+                var session = new CuratorSession(server.getAddress().toString(), security, eventLoops)) {
+            var connected = new CountDownLatch(1);
+            session.addConnectionListener(connected::countDown);
+            session.start();
+            connected.await();
+            session.create("/position", CreateMode.PERSISTENT, ByteString.EMPTY);
+            var secondConnection = new CountDownLatch(1);
+            session.addWriteConnectionListener(secondConnection::countDown);
+
+            for (int version = 0; secondConnection.getCount() > 0 || version < 64; version++) {
+                session.setDataAsync(
+                                List.of(new Update("/position", ByteString.EMPTY, version)),
+                                SystemEnvironment.create().scheduler())
+                        .join();
+            }
         }
     }
 

@@ -1,0 +1,220 @@
+package io.epochstore.server.assignment;
+
+import io.epochstore.runtime.eventloop.EventLoopPool;
+import io.epochstore.server.security.ZooKeeperSecurity;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.nio.channels.ClosedChannelException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.jute.BinaryInputArchive;
+import org.apache.jute.BinaryOutputArchive;
+import org.apache.zookeeper.ClientCnxn;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.MultiOperationRecord;
+import org.apache.zookeeper.MultiResponse;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooDefs.OpCode;
+import org.apache.zookeeper.proto.AuthPacket;
+import org.apache.zookeeper.proto.ConnectRequest;
+import org.apache.zookeeper.proto.ConnectResponse;
+import org.apache.zookeeper.proto.ReplyHeader;
+import org.apache.zookeeper.proto.RequestHeader;
+
+/**
+ * A connection to one ZooKeeper server that carries only transactions, and runs on an event loop. Thread-safe.
+ *
+ * <p>With ZooKeeper's client, a request and its response wake three further threads (journal/thread-handoffs.md). This
+ * connection has a session of its own, without watches or ephemeral znodes. It never reconnects and sends no pings, so it
+ * closes after {@link #SILENCE_TIMEOUT_MILLIS} without a response.
+ */
+final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
+    /** The same fraction of the session timeout as in ZooKeeper's client. */
+    static final int SILENCE_TIMEOUT_MILLIS = CuratorSession.SESSION_TIMEOUT_MILLIS * 2 / 3;
+
+    private static final int MAX_RESPONSE_BYTES = 1 << 20;
+    private static final int PASSWORD_BYTES = 16;
+
+    private final CompletableFuture<Void> establishment = new CompletableFuture<>();
+    private final ZooKeeperSecurity security;
+    private final Channel channel;
+
+    // Confined to the channel's loop.
+    private final Queue<PendingTransaction> pending = new ArrayDeque<>();
+    private int lastXid;
+
+    private record PendingTransaction(int xid, CompletableFuture<Void> result) {}
+
+    /** Starts connecting to the resolved address {@code server}. */
+    TransactionConnection(InetSocketAddress server, ZooKeeperSecurity security, EventLoop eventLoop) {
+        this.security = security;
+        ChannelFuture connection = new Bootstrap()
+                .group(eventLoop)
+                .channelFactory(EventLoopPool::createSocketChannel)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel newChannel) {
+                        security.createTlsEngine(server)
+                                .ifPresent(engine -> newChannel.pipeline().addLast(new SslHandler(engine)));
+                        newChannel
+                                .pipeline()
+                                .addLast(
+                                        new ReadTimeoutHandler(SILENCE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS),
+                                        new LengthFieldBasedFrameDecoder(
+                                                MAX_RESPONSE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+                                        TransactionConnection.this);
+                    }
+                })
+                .connect(server);
+        channel = connection.channel();
+        var _ = connection.addListener(result -> {
+            if (result.isSuccess()) {
+                openSession();
+            } else {
+                establishment.completeExceptionally(result.cause());
+            }
+        });
+    }
+
+    /** Completes when the server has accepted the session, and fails if the connection closes before. */
+    CompletableFuture<Void> whenEstablished() {
+        return establishment;
+    }
+
+    boolean isOpen() {
+        return channel.isOpen();
+    }
+
+    /**
+     * Sends a transaction on the established connection. The result fails with a {@link KeeperException} if the server has
+     * rejected it, and with another exception if its outcome is unknown.
+     */
+    CompletableFuture<Void> sendTransaction(List<Op> operations) {
+        var result = new CompletableFuture<Void>();
+        channel.eventLoop().execute(() -> {
+            if (!channel.isActive()) {
+                result.completeExceptionally(new ClosedChannelException());
+                return;
+            }
+            lastXid = lastXid % Integer.MAX_VALUE + 1;
+            pending.add(new PendingTransaction(lastXid, result));
+            writePacket(new RequestHeader(lastXid, OpCode.multi), new MultiOperationRecord(operations));
+        });
+        return result;
+    }
+
+    /** Fails the transactions in flight. The session expires on the server. */
+    void close() {
+        var _ = channel.close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf packet) throws IOException {
+        BinaryInputArchive input = new BinaryInputArchive(new ByteBufInputStream(packet));
+        if (!establishment.isDone()) {
+            var response = new ConnectResponse();
+            response.deserialize(input, "connect");
+            if (response.getTimeOut() <= 0) {
+                throw new ProtocolException("ZooKeeper refused the session");
+            }
+            sendCredentials();
+            establishment.complete(null);
+            return;
+        }
+        var header = new ReplyHeader();
+        header.deserialize(input, "header");
+        if (header.getXid() == ClientCnxn.AUTHPACKET_XID && header.getErr() == Code.OK.intValue()) {
+            return;
+        }
+        if (pending.isEmpty() || pending.element().xid() != header.getXid() || header.getErr() != Code.OK.intValue()) {
+            throw new ProtocolException(
+                    "unexpected response with xid %d and error %d".formatted(header.getXid(), header.getErr()));
+        }
+        var response = new MultiResponse();
+        response.deserialize(input, "response");
+        completeTransaction(response, pending.remove().result());
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        failRequests(new ClosedChannelException());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        close();
+        failRequests(cause);
+    }
+
+    private void openSession() {
+        writePacket(new ConnectRequest(
+                /* protocolVersion= */ 0,
+                /* lastZxidSeen= */ 0,
+                CuratorSession.SESSION_TIMEOUT_MILLIS,
+                /* sessionId= */ 0,
+                new byte[PASSWORD_BYTES],
+                /* readOnly= */ false));
+    }
+
+    /** The server processes a connection's packets in order, so no transaction needs to wait for the response. */
+    private void sendCredentials() {
+        security.findDigestCredentials()
+                .ifPresent(credentials -> writePacket(
+                        new RequestHeader(ClientCnxn.AUTHPACKET_XID, OpCode.auth),
+                        new AuthPacket(/* type= */ 0, ZooKeeperSecurity.DIGEST_SCHEME, credentials)));
+    }
+
+    /** The operations before the one that has failed report an error of {@link Code#OK}. */
+    private static void completeTransaction(MultiResponse response, CompletableFuture<Void> result) {
+        for (OpResult operation : response) {
+            if (operation instanceof OpResult.ErrorResult error && error.getErr() != Code.OK.intValue()) {
+                result.completeExceptionally(KeeperException.create(Code.get(error.getErr())));
+                return;
+            }
+        }
+        result.complete(null);
+    }
+
+    private void failRequests(Throwable cause) {
+        establishment.completeExceptionally(cause);
+        while (!pending.isEmpty()) {
+            pending.remove().result().completeExceptionally(cause);
+        }
+    }
+
+    private void writePacket(org.apache.jute.Record... records) {
+        ByteBuf packet = channel.alloc().ioBuffer().writeInt(0);
+        try {
+            var output = new BinaryOutputArchive(new ByteBufOutputStream(packet));
+            for (var record : records) {
+                record.serialize(output, "record");
+            }
+        } catch (IOException failure) {
+            packet.release();
+            throw new UncheckedIOException(failure);
+        }
+        var _ = channel.writeAndFlush(packet.setInt(0, packet.readableBytes() - Integer.BYTES))
+                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    }
+}

@@ -1,0 +1,176 @@
+package io.epochstore.server.assignment;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.SystemEnvironment;
+import io.epochstore.runtime.TaskScope;
+import io.epochstore.runtime.eventloop.EventLoopPool;
+import io.epochstore.server.assignment.ZooKeeperSession.Update;
+import io.epochstore.server.security.ZooKeeperSecurity;
+import io.epochstore.server.zookeeper.EmbeddedZooKeeper;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import io.epochstore.runtime.SerialExecutor;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class TransactionConnectionTest {
+    private static final String PATH = "/epochstore/position";
+    private static final ZooKeeperSecurity OWNER = new ZooKeeperSecurity(null, "owner:password");
+
+    private final EventLoopPool eventLoops = new EventLoopPool("test-loop", 1);
+    private final Scheduler tasks = SystemEnvironment.create().scheduler();
+    private final AtomicInteger taskCount = new AtomicInteger();
+    private final AtomicInteger connectionEventCount = new AtomicInteger();
+
+    @TempDir
+    private Path directory;
+
+    private EmbeddedZooKeeper server;
+    private CuratorSession session;
+
+    @BeforeEach
+    void startSession() throws Exception {
+        server = startServer(0);
+        session = new CuratorSession(server.getAddress() + "/chroot", OWNER, eventLoops);
+        session.start();
+        session.create(PATH, CreateMode.PERSISTENT, ByteString.EMPTY);
+        session.addWriteConnectionListener(connectionEventCount::incrementAndGet);
+    }
+
+    @AfterEach
+    void closeSession() {
+        session.close();
+        server.close();
+        eventLoops.close();
+    }
+
+    @Test
+    void frequentTransactionsStartNoTaskAndAreAtomic() throws Exception {
+        int version = writeUntilNoTaskStarts();
+        int previousTaskCount = taskCount.get();
+
+        assertThat(connectionEventCount.get()).isPositive();
+        assertThatThrownBy(() -> write(createUpdate("lost", version), new Update(PATH, null, version))
+                        .join())
+                .hasCauseInstanceOf(KeeperException.BadVersionException.class);
+        assertThatThrownBy(() -> write(new Update(PATH + "/absent", null, 0)).join())
+                .hasCauseInstanceOf(KeeperException.NoNodeException.class);
+        write(createUpdate("stored", version)).join();
+
+        assertThat(session.getData(PATH, null))
+                .isEqualTo(new ZooKeeperSession.Znode(ByteString.copyFromUtf8("stored"), version + 1));
+        assertThat(taskCount).hasValue(previousTaskCount);
+    }
+
+    @Test
+    void transactionsFailWithoutTheServerAndReconnectAfterItsRestart() throws Exception {
+        int version = writeUntilNoTaskStarts();
+        int port = server.getAddress().getPort();
+        server.close();
+        assertThatThrownBy(() -> write(createUpdate("lost", version)).join())
+                .hasCauseInstanceOf(KeeperException.ConnectionLossException.class);
+
+        server = startServer(port);
+        while (!session.isConnected()) {
+            Thread.sleep(10);
+        }
+        assertThat(writeUntilNoTaskStarts()).isGreaterThan(version);
+    }
+
+    @Test
+    void otherCredentialsCannotWrite() throws Exception {
+        var address = new InetSocketAddress("127.0.0.1", server.getAddress().getPort());
+        var connection =
+                new TransactionConnection(address, new ZooKeeperSecurity(null, "other:password"), eventLoops.next());
+        connection.whenEstablished().get(30, SECONDS);
+
+        assertThatThrownBy(() -> connection
+                        .sendTransaction(List.of(Op.setData("/chroot" + PATH, new byte[1], 0)))
+                        .join())
+                .hasCauseInstanceOf(KeeperException.NoAuthException.class);
+    }
+
+    @Test
+    void silentServerClosesTheConnection() throws Exception {
+        try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var connection = new TransactionConnection(
+                    (InetSocketAddress) silent.getLocalSocketAddress(), ZooKeeperSecurity.NONE, eventLoops.next());
+
+            assertThatThrownBy(() -> connection.whenEstablished().join()).hasCauseInstanceOf(Exception.class);
+            assertThatThrownBy(() -> connection.sendTransaction(List.of()).join())
+                    .hasCauseInstanceOf(IOException.class);
+        }
+    }
+
+    /** Returns the znode's version after the first write that has used the transaction connection. */
+    private int writeUntilNoTaskStarts() throws Exception {
+        int version = session.getData(PATH, null).version();
+        int previousTaskCount;
+        do {
+            previousTaskCount = taskCount.get();
+            write(createUpdate("data", version++)).join();
+        } while (taskCount.get() > previousTaskCount);
+        return version;
+    }
+
+    private CompletableFuture<Void> write(Update... updates) {
+        return session.setDataAsync(List.of(updates), new CountingScheduler());
+    }
+
+    private static Update createUpdate(String data, int expectedVersion) {
+        return new Update(PATH, ByteString.copyFromUtf8(data), expectedVersion);
+    }
+
+    private EmbeddedZooKeeper startServer(int port) throws IOException {
+        return EmbeddedZooKeeper.start(
+                HostAndPort.fromParts("127.0.0.1", port),
+                directory,
+                EmbeddedZooKeeper.Ensemble.STANDALONE,
+                Optional.empty());
+    }
+
+    private final class CountingScheduler implements Scheduler {
+        @Override
+        public void start(String name, Runnable task) {
+            taskCount.incrementAndGet();
+            tasks.start(name, task);
+        }
+
+        @Override
+        public boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+            return tasks.awaitCompletion(future, timeout);
+        }
+
+        @Override
+        public void awaitCompletion(CompletableFuture<?> future) {
+            tasks.awaitCompletion(future);
+        }
+
+        @Override
+        public SerialExecutor newSerialExecutor() {
+            return tasks.newSerialExecutor();
+        }
+    }
+}
