@@ -15,6 +15,12 @@ final class DeferralPolicy {
     /** Below this median latency, the wait for a pass would be a large part of a request's time. */
     private static final long MIN_MEDIAN_NANOS = Duration.ofMillis(25).toNanos();
 
+    /** The same for a deferrable read, which does not delay anything. It separates S3 Express from S3 Standard. */
+    private static final long MIN_READ_MEDIAN_NANOS = Duration.ofMillis(15).toNanos();
+
+    /** The latency of a GET varies more than that of a PUT. */
+    private static final double READ_MEDIAN_MULTIPLE = 2.2;
+
     /** A degraded store is slow enough by itself. */
     private static final long MAX_DELAY_NANOS = Duration.ofMillis(130).toNanos();
 
@@ -23,20 +29,19 @@ final class DeferralPolicy {
 
     private final MovingMedian logLatency = new MovingMedian();
     private final MovingMedian backgroundLatency = new MovingMedian();
+    private final MovingMedian readLatency = new MovingMedian();
 
     /** Returns the delay for the next attempt of {@code request}, or 0 if its response is urgent. */
     long getDelayNanos(Request<?> request, HedgePolicy hedges) {
-        boolean deferrable = request.isLogPut()
+        boolean deferrable = request.isLogPut() || isDeferrableRead(request)
                 ? request.session.answeredLogPutCount >= URGENT_LOG_PUT_COUNT
                 : isBackground(request);
         if (!deferrable || !request.session.defersResponses || request.inFlightCount > 0 || request.failureCount > 0) {
             return 0;
         }
-        long medianNanos = (request.isLogPut() ? logLatency : backgroundLatency).getMedian();
-        if (medianNanos < MIN_MEDIAN_NANOS) {
-            return 0;
-        }
-        long delayNanos = Math.min(MAX_DELAY_NANOS, (long) (MEDIAN_MULTIPLE * medianNanos));
+        long delayNanos = Math.min(MAX_DELAY_NANOS, isDeferrableRead(request)
+                ? computeDelayNanos(readLatency, MIN_READ_MEDIAN_NANOS, READ_MEDIAN_MULTIPLE)
+                : computeDelayNanos(request.isLogPut() ? logLatency : backgroundLatency, MIN_MEDIAN_NANOS, MEDIAN_MULTIPLE));
         // A response that has arrived must not cause a copy.
         return hedges.allowsCopy(request)
                 ? Math.clamp(hedges.getDelayNanos(request) - ResponseReader.PASS_INTERVAL.toNanos(), 0, delayNanos)
@@ -49,9 +54,19 @@ final class DeferralPolicy {
         if (request.isLogPut()) {
             request.session.answeredLogPutCount++;
             logLatency.addSample(latencyNanos);
+        } else if (isDeferrableRead(request)) {
+            readLatency.addSample(latencyNanos);
         } else if (isBackground(request)) {
             backgroundLatency.addSample(latencyNanos);
         }
+    }
+
+    private static long computeDelayNanos(MovingMedian latency, long minMedianNanos, double multiple) {
+        return latency.getMedian() < minMedianNanos ? 0 : (long) (multiple * latency.getMedian());
+    }
+
+    private static boolean isDeferrableRead(Request<?> request) {
+        return request instanceof Request.Read read && read.isDeferrable;
     }
 
     private static boolean isBackground(Request<?> request) {

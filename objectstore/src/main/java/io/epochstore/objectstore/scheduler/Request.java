@@ -184,6 +184,8 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
 
     static final class Read extends Request<Optional<ObjectContent>> {
         private final String key;
+        final boolean isDeferrable = RequestTag.isCurrentDeferrable();
+
         private final ByteRange range;
         private final long maxAttempts;
 

@@ -20,10 +20,20 @@ public record RequestTag(RequestClass requestClass, String tenant) {
     static final RequestTag DEFAULT = new RequestTag(RequestClass.APPEND, NO_TENANT);
 
     private static final ScopedValue<RequestTag> CURRENT = ScopedValue.newInstance();
+    private static final ScopedValue<Boolean> DEFERRABLE = ScopedValue.newInstance();
 
     /** Returns the calling task's tag. */
     public static RequestTag getCurrent() {
         return CURRENT.orElse(DEFAULT);
+    }
+
+    /** Returns the result of {@code action}, whose reads may be answered late whatever their class. Its tasks do not inherit that. */
+    public static <T> T callDeferrable(Supplier<T> action) {
+        return ScopedValue.where(DEFERRABLE, true).call(action::get);
+    }
+
+    static boolean isCurrentDeferrable() {
+        return DEFERRABLE.isBound();
     }
 
     /** Returns a scheduler whose tasks inherit the tag of the task that starts them. */

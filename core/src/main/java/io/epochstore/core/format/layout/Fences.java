@@ -1,5 +1,11 @@
 package io.epochstore.core.format.layout;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CancellationException;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.Futures;
+import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Clock;
 import java.time.Duration;
@@ -8,7 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
-/** Creates the {@linkplain FenceKey fences} of one contender, and reads them for an owner. Thread-safe; all methods block. */
+/** Creates the {@linkplain FenceKey fences} of one contender, and reads them for an owner. Thread-safe; methods block unless they return a future. */
 public final class Fences {
     /** By fence, the time from which the owner has no lease in its bucket. */
     private final Map<FenceKey, Long> leaseExpiryNanos = new ConcurrentHashMap<>();
@@ -56,7 +62,30 @@ public final class Fences {
      */
     public static void throwIfFenced(ContainerStore store, FenceKey fence) {
         if (RequestClass.APPEND.call(() -> store.probeKey(fence))) {
-            throw new FencedException(fence, "a contender has fenced the epoch");
+            throw newFencedException(fence);
         }
+    }
+
+    /** Like {@link #throwIfFenced}. Starts a task only to repeat a read that has failed. */
+    public static CompletableFuture<Void> probeFence(ContainerStore store, FenceKey fence, Scheduler scheduler) {
+        return RequestClass.APPEND
+                .call(() -> store.objects().readAsync(fence.format(), ByteRange.of(0, 1), scheduler))
+                .handle((content, failure) -> {
+                    if (failure != null) {
+                        return Futures.unwrap(failure) instanceof CancellationException
+                                ? CompletableFuture.<Void>failedFuture(failure)
+                                : scheduler.forkAction("probe-fence", () -> throwIfFenced(store, fence));
+                    }
+                    if (content.isPresent()) {
+                        content.get().close();
+                        throw newFencedException(fence);
+                    }
+                    return CompletableFuture.<Void>completedFuture(null);
+                })
+                .thenCompose(result -> result);
+    }
+
+    private static FencedException newFencedException(FenceKey fence) {
+        return new FencedException(fence, "a contender has fenced the epoch");
     }
 }

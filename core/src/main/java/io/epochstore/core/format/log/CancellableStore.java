@@ -76,6 +76,15 @@ public final class CancellableStore extends ForwardingObjectStore {
         }
     }
 
+    @Override
+    public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler callerScheduler) {
+        try {
+            return startRequest(() -> delegate.readAsync(key, range, callerScheduler));
+        } catch (CancellationException stopped) {
+            return CompletableFuture.failedFuture(stopped);
+        }
+    }
+
     private <T> CompletableFuture<T> startRequest(Supplier<CompletableFuture<T>> start) {
         if (cancelled) {
             throw new CancellationException("other copies have decided the log slot");

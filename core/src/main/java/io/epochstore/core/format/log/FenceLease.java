@@ -1,5 +1,7 @@
 package io.epochstore.core.format.log;
 
+import java.util.Optional;
+import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ContainerStore;
@@ -69,10 +71,11 @@ public final class FenceLease {
         List<Integer> logBuckets = buckets.getRecord().listActive(BucketRecord.Role.LOG);
         List<Integer> candidates =
                 logBuckets.isEmpty() ? buckets.getRecord().listActive(BucketRecord.Role.CHUNK) : logBuckets;
-        long fastCount = candidates.stream()
-                .flatMap(bucket -> buckets.findMedianReadLatency(bucket).stream())
-                .filter(latency -> latency.compareTo(MAX_FAST_READ_LATENCY) <= 0)
-                .count();
+        int fastCount = 0;
+        for (int bucket : candidates) {
+            Optional<Duration> latency = buckets.findMedianReadLatency(bucket);
+            fastCount += latency.isPresent() && latency.get().compareTo(MAX_FAST_READ_LATENCY) <= 0 ? 1 : 0;
+        }
         return fastCount >= LogQuorum.computeMajority(candidates.size());
     }
 
@@ -86,7 +89,8 @@ public final class FenceLease {
                 || isValid(succeeded, durationNanos * 2 / 3)) {
             return null;
         }
-        renewal = startProbe(store);
+        // The PUT's response takes longer, and nothing else waits for the probe.
+        renewal = RequestTag.callDeferrable(() -> startProbe(store));
         return renewal.result();
     }
 
@@ -102,18 +106,15 @@ public final class FenceLease {
 
     /** Starts a probe. Without a clock or a witness, it covers the PUTs that have succeeded before this call. */
     Probe startProbe(ContainerStore store) {
-        return new Probe(
-                clock.nanoTime(),
-                clock.currentTimeMillis(),
-                witnessSession.getAsLong(),
-                scheduler.forkAction(
-                        "probe-fence",
-                        () -> Parallel.forEach(
-                                scheduler,
-                                "probe-fence",
-                                Math.max(1, fences.size()),
-                                fences,
-                                fence -> Fences.throwIfFenced(store, fence))));
+        return new Probe(clock.nanoTime(), clock.currentTimeMillis(), witnessSession.getAsLong(), probeFences(store));
+    }
+
+    private CompletableFuture<Void> probeFences(ContainerStore store) {
+        var probes = new CompletableFuture<?>[fences.size()];
+        for (int index = 0; index < probes.length; index++) {
+            probes[index] = Fences.probeFence(store, fences.get(index), scheduler);
+        }
+        return CompletableFuture.allOf(probes);
     }
 
     /** Extends the lease by {@code probe}, which has found no fence. */
