@@ -36,10 +36,6 @@
         </exclusion>
       </exclusions>
     </dependency>
-    <dependency>
-      <groupId>software.amazon.awssdk</groupId>
-      <artifactId>aws-query-protocol</artifactId>
-    </dependency>
     <!-- The default credential chain loads these two for web identity tokens and assumed roles. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>

@@ -18,6 +18,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports a refused GET as a failure of that one object, so that an owner contains it like any other damage. A takeover
@@ -48,18 +49,24 @@ final class OwnerObjectStore extends ForwardingObjectStore {
     /** Not translated, so that the caller can cancel the request. The read of a probe key fails after one round. */
     @Override
     public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler scheduler) {
-        if (isProbe(key)) {
+        ChunkKey chunk = ChunkKey.parse(key).orElse(null);
+        if (chunk instanceof FenceKey fence && fence.isProbe()) {
             return sessionForKey.apply(key).startRead(key, range, ATTEMPTS_PER_ROUND);
         }
-        return hasAttemptLimit(key)
+        return hasAttemptLimit(chunk)
                 ? sessionForKey.apply(key).startRead(key, range, ROUND_COUNT * ATTEMPTS_PER_ROUND)
                 : delegate.readAsync(key, range, scheduler);
     }
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
+        ChunkKey chunk = ChunkKey.parse(key).orElse(null);
         try {
-            return hasAttemptLimit(key) || isLogChunk(key) ? readChunk(key, range) : delegate.read(key, range);
+            // Only a single copy of a log chunk is read with a blocking call. A quorum abandons the GET of a copy that
+            // it does not need.
+            return hasAttemptLimit(chunk) || chunk instanceof LogKey
+                    ? readChunk(key, range)
+                    : delegate.read(key, range);
         } catch (ObjectStoreException refusal) {
             throw CorruptObjectException.forRefusedRead(key, refusal);
         }
@@ -87,20 +94,8 @@ final class OwnerObjectStore extends ForwardingObjectStore {
         }
     }
 
-    /** Only a single copy is read with a blocking call. A quorum abandons the GET of a copy that it does not need. */
-    private static boolean isLogChunk(String key) {
-        return ChunkKey.parse(key).orElse(null) instanceof LogKey;
-    }
-
-    private static boolean isProbe(String key) {
-        return ChunkKey.parse(key).orElse(null) instanceof FenceKey fence && fence.isProbe();
-    }
-
     /** Excludes the records that decide fencing and commits. */
-    private static boolean hasAttemptLimit(String key) {
-        return ChunkKey.parse(key)
-                .filter(chunk ->
-                        chunk instanceof SegmentChunkKey || chunk instanceof PackKey || chunk instanceof TableKey)
-                .isPresent();
+    private static boolean hasAttemptLimit(@Nullable ChunkKey chunk) {
+        return chunk instanceof SegmentChunkKey || chunk instanceof PackKey || chunk instanceof TableKey;
     }
 }

@@ -1,9 +1,8 @@
 package io.epochstore.core.witness;
 
-import com.google.common.collect.Lists;
-import org.slf4j.event.Level;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.core.witness.WitnessStore.Register;
@@ -26,6 +25,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Writes the positions of a node's containers in one conditional batch at a time. During an outage it releases the commits
@@ -231,7 +231,10 @@ final class PositionWriter {
         for (Write write : batch) {
             if (write.cached() == null) {
                 return scheduler
-                        .fork("witness-read", () -> Parallel.map(scheduler, "witness-read", MAX_CONCURRENT_READS, batch, this::prepareUpdate))
+                        .fork(
+                                "witness-read",
+                                () -> Parallel.map(
+                                        scheduler, "witness-read", MAX_CONCURRENT_READS, batch, this::prepareUpdate))
                         .thenCompose(this::writeUpdates);
             }
         }
@@ -251,7 +254,8 @@ final class PositionWriter {
         }
         return updates.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : store.compareAndSetAsync(changed, checked, scheduler).thenAccept(written -> onResponse(updates, written));
+                : store.compareAndSetAsync(changed, checked, scheduler)
+                        .thenAccept(written -> onResponse(updates, written));
     }
 
     private void failBatch(List<Write> batch, Throwable failure) {

@@ -1,9 +1,9 @@
 package io.epochstore.core.witness;
 
-import java.util.concurrent.CompletableFuture;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A durable register with compare-and-set for each container, outside the object store. Thread-safe. Each request blocks,

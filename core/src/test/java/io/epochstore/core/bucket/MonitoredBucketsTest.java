@@ -79,17 +79,17 @@ class MonitoredBucketsTest {
             fixture.runTicks(buckets, 10);
             fixture.setFailing("format2", true);
             fixture.runTicks(buckets, 15);
-            assertThat(buckets.estimateTimesMillis()).hasSize(2);
+            assertThat(buckets.estimateTimesMillis().getCount()).isEqualTo(2);
 
             fixture.cluster.bucketNames().forEach(name -> fixture.setFailing(name, true));
             fixture.runTicks(buckets, 15);
-            assertThat(buckets.estimateTimesMillis()).hasSize(3);
+            assertThat(buckets.estimateTimesMillis().getCount()).isEqualTo(3);
 
             fixture.setFailing("format2", false);
             assertThat(buckets.getStore().exists("key.b2")).isFalse();
             assertThat(buckets.isReachable(2)).isFalse();
             assertThat(buckets.isUnresponsive(2)).isFalse();
-            assertThat(buckets.estimateTimesMillis()).hasSize(1);
+            assertThat(buckets.estimateTimesMillis().getCount()).isEqualTo(1);
         });
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -57,7 +58,7 @@ final class ResponseAssembler {
         ByteBuf body = response.content();
         if (receivingInPlace) {
             body.writerIndex(body.writerIndex() + part.content().readableBytes());
-        } else {
+        } else if (part.content().isReadable()) {
             body.writeBytes(part.content());
         }
         if (!(part instanceof LastHttpContent)) {
@@ -112,6 +113,9 @@ final class ResponseAssembler {
             throw new ProtocolException("response of " + length + " bytes exceeds the limit of " + MAX_BODY_BYTES);
         }
         hasContentLength = length >= 0;
+        if (length == 0) {
+            return Unpooled.EMPTY_BUFFER;
+        }
         return hasContentLength
                 ? allocator.buffer((int) length, (int) length)
                 : allocator.buffer(0, MAX_CHUNKED_BODY_BYTES);

@@ -5,7 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import java.util.regex.Pattern;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** Recognizes MinIO and its distributed mode without administrative credentials. */
 final class MinioDetector {
@@ -13,9 +14,9 @@ final class MinioDetector {
     static final String DISTRIBUTED_MODE_PATH = "/minio/grid/v1";
 
     /** MinIO's host id is a SHA-256 digest. A proxy may remove its header, but error documents repeat it. */
-    private static final Pattern HOST_ID_SYNTAX = Pattern.compile("\\p{XDigit}{64}");
+    private static final int HOST_ID_LENGTH = 64;
 
-    private static final Pattern HOST_ID_ELEMENT = Pattern.compile("<HostId>" + HOST_ID_SYNTAX.pattern() + "</HostId>");
+    private static final String HOST_ID_TAG = "<HostId>";
 
     enum Mode {
         SINGLE_SERVER,
@@ -34,13 +35,22 @@ final class MinioDetector {
 
     static boolean isMinio(FullHttpResponse response) {
         HttpHeaders responseHeaders = response.headers();
-        return responseHeaders.get(HttpHeaderNames.SERVER, "").startsWith("MinIO")
-                || HOST_ID_SYNTAX.matcher(responseHeaders.get("x-amz-id-2", "")).matches()
-                || (response.status().code() >= 400
-                        && !responseHeaders.contains("x-amz-id-2")
-                        && HOST_ID_ELEMENT
-                                .matcher(response.content().toString(UTF_8))
-                                .find());
+        if (responseHeaders.get(HttpHeaderNames.SERVER, "").startsWith("MinIO")) {
+            return true;
+        }
+        String hostId = responseHeaders.get("x-amz-id-2");
+        if (hostId == null && response.status().code() >= 400) {
+            hostId = findHostId(response.content().toString(UTF_8));
+        }
+        return hostId != null
+                && hostId.length() == HOST_ID_LENGTH
+                && hostId.chars().allMatch(HexFormat::isHexDigit);
+    }
+
+    private static @Nullable String findHostId(String document) {
+        int tagIndex = document.indexOf(HOST_ID_TAG);
+        int endIndex = tagIndex < 0 ? -1 : document.indexOf("</HostId>", tagIndex);
+        return endIndex < 0 ? null : document.substring(tagIndex + HOST_ID_TAG.length(), endIndex);
     }
 
     /** Decodes the response to a GET of {@link #DISTRIBUTED_MODE_PATH}. */

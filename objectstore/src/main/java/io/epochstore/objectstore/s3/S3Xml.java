@@ -6,23 +6,60 @@ import com.google.common.xml.XmlEscapers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.Collectors;
-import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.protocols.query.unmarshall.XmlDomParser;
-import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
+import javax.xml.stream.XMLInputFactory;
+import javax.xml.stream.XMLStreamConstants;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
 
 /** An element of one of S3's XML documents, which have no attributes of interest and no mixed content. */
-record S3Xml(XmlElement element) {
-    static final S3Xml EMPTY = new S3Xml(XmlElement.empty());
+final class S3Xml {
+    static final S3Xml EMPTY = new S3Xml("");
 
-    /** Returns the root element of {@code document}. */
+    private final String name;
+    private final List<S3Xml> children = new ArrayList<>();
+    private final StringBuilder text = new StringBuilder(0);
+
+    private S3Xml(String name) {
+        this.name = name;
+    }
+
+    /** Returns the root element of {@code document}. The AWS SDK's parser would search the class path once for each virtual thread. */
     static S3Xml parse(ByteBuf document) throws IOException {
+        if (!document.isReadable()) {
+            return EMPTY;
+        }
+        XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
+        factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+        factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
         try {
-            return new S3Xml(XmlDomParser.parse(new ByteBufInputStream(document.duplicate())));
-        } catch (SdkClientException failure) {
+            return readRoot(factory.createXMLStreamReader(new ByteBufInputStream(document.duplicate())));
+        } catch (XMLStreamException failure) {
             throw new IOException("response is not a valid XML document", failure);
         }
+    }
+
+    private static S3Xml readRoot(XMLStreamReader reader) throws XMLStreamException {
+        Deque<S3Xml> openElements = new ArrayDeque<>();
+        while (reader.hasNext()) {
+            int event = reader.next();
+            if (event == XMLStreamConstants.START_ELEMENT) {
+                openElements.push(new S3Xml(reader.getLocalName()));
+            } else if (event == XMLStreamConstants.END_ELEMENT) {
+                S3Xml element = openElements.pop();
+                if (openElements.isEmpty()) {
+                    return element;
+                }
+                openElements.element().children.add(element);
+            } else if (event == XMLStreamConstants.CHARACTERS && !openElements.isEmpty()) {
+                openElements.element().text.append(reader.getText());
+            }
+        }
+        throw new XMLStreamException("the document has no root element");
     }
 
     /** Returns the body of a quiet DeleteObjects request, whose response lists only the keys that failed. */
@@ -37,16 +74,20 @@ record S3Xml(XmlElement element) {
     }
 
     String getName() {
-        return element.elementName();
+        return name;
     }
 
     List<S3Xml> getChildren(String childName) {
-        return element.getElementsByName(childName).stream().map(S3Xml::new).toList();
+        return children.stream().filter(child -> child.name.equals(childName)).toList();
     }
 
     /** Returns the text of the first child named {@code childName}, or "" if there is none. */
     String getText(String childName) {
-        List<XmlElement> children = element.getElementsByName(childName);
-        return children.isEmpty() ? "" : children.getFirst().textContent();
+        for (S3Xml child : children) {
+            if (child.name.equals(childName)) {
+                return child.text.toString();
+            }
+        }
+        return "";
     }
 }

@@ -39,9 +39,14 @@ final class DeferralPolicy {
         if (!deferrable || !request.session.defersResponses || request.inFlightCount > 0 || request.failureCount > 0) {
             return 0;
         }
-        long delayNanos = Math.min(MAX_DELAY_NANOS, isDeferrableRead(request)
-                ? computeDelayNanos(readLatency, MIN_READ_MEDIAN_NANOS, READ_MEDIAN_MULTIPLE)
-                : computeDelayNanos(request.isLogPut() ? logLatency : backgroundLatency, MIN_MEDIAN_NANOS, MEDIAN_MULTIPLE));
+        long delayNanos = Math.min(
+                MAX_DELAY_NANOS,
+                isDeferrableRead(request)
+                        ? computeDelayNanos(readLatency, MIN_READ_MEDIAN_NANOS, READ_MEDIAN_MULTIPLE)
+                        : computeDelayNanos(
+                                request.isLogPut() ? logLatency : backgroundLatency,
+                                MIN_MEDIAN_NANOS,
+                                MEDIAN_MULTIPLE));
         // A response that has arrived must not cause a copy.
         return hedges.allowsCopy(request)
                 ? Math.clamp(hedges.getDelayNanos(request) - ResponseReader.PASS_INTERVAL.toNanos(), 0, delayNanos)

@@ -1,28 +1,21 @@
 package io.epochstore.server.assignment;
 
-import org.apache.curator.framework.CuratorFrameworkFactory;
-import java.util.function.Supplier;
-import org.apache.zookeeper.client.ZKClientConfig;
-import org.apache.zookeeper.ZooKeeper;
-import org.apache.curator.utils.ZookeeperFactory;
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import java.net.InetSocketAddress;
-import java.io.IOException;
-import io.epochstore.runtime.eventloop.EventLoopPool;
-import io.epochstore.runtime.Scheduler;
-import io.epochstore.runtime.Futures;
 import com.google.protobuf.ByteString;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.security.ZooKeeperSecurity;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.CreateMode;
@@ -65,13 +58,18 @@ public final class CuratorSession implements ZooKeeperSession {
     private CuratorSession(
             String connectString, ZooKeeperSecurity security, EventLoopPool eventLoops, ServerTracker servers) {
         this(
-                configureCurator(connectString, security).zookeeperFactory(servers).build(),
+                configureCurator(connectString, security)
+                        .zookeeperFactory(servers)
+                        .build(),
                 security.isAuthenticated(),
-                () -> servers.findServer().map(server -> new TransactionConnection(server, security, eventLoops.next())));
+                () -> servers.findServer()
+                        .map(server -> new TransactionConnection(server, security, eventLoops.next())));
     }
 
     private CuratorSession(
-            CuratorFramework curator, boolean authenticated, Supplier<Optional<TransactionConnection>> connectionFactory) {
+            CuratorFramework curator,
+            boolean authenticated,
+            Supplier<Optional<TransactionConnection>> connectionFactory) {
         this.authenticated = authenticated;
         this.curator = curator;
         this.transactions = new TransactionConnector(connectionFactory);

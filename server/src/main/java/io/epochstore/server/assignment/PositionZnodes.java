@@ -1,23 +1,22 @@
 package io.epochstore.server.assignment;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import io.epochstore.runtime.Scheduler;
-import io.epochstore.runtime.Futures;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochstore.core.witness.WitnessRecord;
 import io.epochstore.core.witness.WitnessStore;
 import io.epochstore.core.witness.WitnessUnavailableException;
 import io.epochstore.protocol.v1.peer.WitnessedPosition;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.assignment.ZooKeeperSession.Update;
 import io.epochstore.server.assignment.ZooKeeperSession.Znode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;

@@ -23,8 +23,8 @@ final class ServerTracker implements ZookeeperFactory {
     }
 
     @Override
-    public ZooKeeper newZooKeeper(String connectString, int sessionTimeoutMillis, Watcher watcher, boolean canBeReadOnly)
-            throws IOException {
+    public ZooKeeper newZooKeeper(
+            String connectString, int sessionTimeoutMillis, Watcher watcher, boolean canBeReadOnly) throws IOException {
         return newZooKeeper(connectString, sessionTimeoutMillis, watcher, canBeReadOnly, null);
     }
 

@@ -1,10 +1,10 @@
 package io.epochstore.server.assignment;
 
-import io.epochstore.runtime.Scheduler;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
+import io.epochstore.runtime.Scheduler;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -27,7 +27,8 @@ public interface ZooKeeperSession extends AutoCloseable {
 
     /** Returns whether {@code failure} shows that a znode of a transaction is absent or has another version. */
     static boolean isConflict(Throwable failure) {
-        return failure instanceof KeeperException.BadVersionException || failure instanceof KeeperException.NoNodeException;
+        return failure instanceof KeeperException.BadVersionException
+                || failure instanceof KeeperException.NoNodeException;
     }
 
     /** Connects in the background. */

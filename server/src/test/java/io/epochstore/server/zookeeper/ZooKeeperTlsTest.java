@@ -1,31 +1,31 @@
 package io.epochstore.server.zookeeper;
 
-import org.junit.jupiter.api.Timeout;
-import org.apache.zookeeper.CreateMode;
-import java.util.concurrent.CountDownLatch;
-import java.util.List;
-import io.epochstore.server.assignment.ZooKeeperSession.Update;
-import io.epochstore.server.assignment.CuratorSession;
-import io.epochstore.runtime.eventloop.EventLoopPool;
-import io.epochstore.runtime.SystemEnvironment;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import com.google.protobuf.ByteString;
+import io.epochstore.runtime.SystemEnvironment;
+import io.epochstore.runtime.eventloop.EventLoopPool;
+import io.epochstore.server.assignment.CuratorSession;
+import io.epochstore.server.assignment.ZooKeeperSession.Update;
 import io.epochstore.server.security.TlsIdentity;
 import io.epochstore.server.security.ZooKeeperSecurity;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.CreateMode;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 

@@ -3,11 +3,9 @@ package io.epochstore.core.format.layout;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.ObjectStore;
 import java.time.Duration;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * What one process knows of its cluster's buckets: which exist, how well each responds, and where to place an object.
@@ -73,21 +71,22 @@ public interface BucketDirectory extends BucketLayout {
     }
 
     /**
-     * Returns the time of each bucket in use that has responded. An unresponsive bucket counts only if no other has a time,
+     * Summarizes the times of the buckets in use that have responded. An unresponsive bucket counts only if no other has a time,
      * since nothing can correct an error in its last reading.
      */
-    default LongStream estimateTimesMillis() {
-        long[] timesMillis =
-                estimateTimesMillis(index -> !isUnresponsive(index)).toArray();
-        return timesMillis.length > 0 ? LongStream.of(timesMillis) : estimateTimesMillis(_ -> true);
-    }
-
-    private LongStream estimateTimesMillis(IntPredicate isIncluded) {
+    default LongSummaryStatistics estimateTimesMillis() {
+        var responsive = new LongSummaryStatistics();
+        var unresponsive = new LongSummaryStatistics();
         BucketRecord record = getRecord();
-        return IntStream.range(0, record.getBucketCount())
-                .filter(index -> !record.isRetired(index) && isIncluded.test(index))
-                .mapToObj(index -> getBucket(index).estimateTimeMillis())
-                .flatMapToLong(OptionalLong::stream);
+        for (int index = 0; index < record.getBucketCount(); index++) {
+            OptionalLong timeMillis = record.isRetired(index)
+                    ? OptionalLong.empty()
+                    : getBucket(index).estimateTimeMillis();
+            if (timeMillis.isPresent()) {
+                (isUnresponsive(index) ? unresponsive : responsive).accept(timeMillis.getAsLong());
+            }
+        }
+        return responsive.getCount() > 0 ? responsive : unresponsive;
     }
 
     @Override

@@ -1,10 +1,10 @@
 package io.epochstore.core.format.layout;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +116,12 @@ public record BucketRecord(int number, int formatBucketCount, List<AddedBucket> 
     }
 
     private List<Integer> listIndexes(IntPredicate filter) {
-        return IntStream.range(0, getBucketCount()).filter(filter).boxed().toList();
+        List<Integer> indexes = new ArrayList<>();
+        for (int index = 0; index < getBucketCount(); index++) {
+            if (filter.test(index)) {
+                indexes.add(index);
+            }
+        }
+        return indexes;
     }
 }

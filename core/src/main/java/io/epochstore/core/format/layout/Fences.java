@@ -1,16 +1,15 @@
 package io.epochstore.core.format.layout;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CancellationException;
-import io.epochstore.runtime.Scheduler;
-import io.epochstore.runtime.Futures;
-import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Clock;
+import io.epochstore.runtime.Futures;
+import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 

@@ -77,7 +77,8 @@ public final class CancellableStore extends ForwardingObjectStore {
     }
 
     @Override
-    public CompletableFuture<Optional<ObjectContent>> readAsync(String key, ByteRange range, Scheduler callerScheduler) {
+    public CompletableFuture<Optional<ObjectContent>> readAsync(
+            String key, ByteRange range, Scheduler callerScheduler) {
         try {
             return startRequest(() -> delegate.readAsync(key, range, callerScheduler));
         } catch (CancellationException stopped) {

@@ -1,19 +1,18 @@
 package io.epochstore.core.format.log;
 
-import java.util.Optional;
-import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.Fences;
+import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
-import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.LongSupplier;

@@ -53,7 +53,7 @@ public final class WallClockHistory {
      * request, and returns empty before the first response of a bucket.
      */
     public Optional<Sample> sampleClocks(BucketDirectory buckets, Duration maxSkew) {
-        LongSummaryStatistics storeMillis = buckets.estimateTimesMillis().summaryStatistics();
+        LongSummaryStatistics storeMillis = buckets.estimateTimesMillis();
         if (storeMillis.getCount() == 0) {
             return Optional.empty();
         }

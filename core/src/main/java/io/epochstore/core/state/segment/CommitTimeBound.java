@@ -38,7 +38,7 @@ public final class CommitTimeBound {
 
     /** Returns the latest of {@code nodeClock} and the buckets' clocks, which bounds every commit that has happened. */
     public static long readLatestTimeMillis(BucketDirectory buckets, Clock nodeClock) {
-        return buckets.estimateTimesMillis().reduce(nodeClock.currentTimeMillis(), Math::max);
+        return Math.max(buckets.estimateTimesMillis().getMax(), nodeClock.currentTimeMillis());
     }
 
     /**

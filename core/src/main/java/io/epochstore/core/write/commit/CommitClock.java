@@ -7,6 +7,7 @@ import io.epochstore.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -71,7 +72,8 @@ public final class CommitClock {
 
     /** After a suspension, only a bucket that has responded again has a current estimate, which is the latest. */
     private long readStoreTimeMillis() {
-        return buckets.estimateTimesMillis().max().orElseGet(clock::currentTimeMillis);
+        LongSummaryStatistics timesMillis = buckets.estimateTimesMillis();
+        return timesMillis.getCount() > 0 ? timesMillis.getMax() : clock.currentTimeMillis();
     }
 
     /**
