@@ -7,6 +7,7 @@
 - **Fix.** If the journal's bucket is unreachable while a renewal waits for the epoch's last slots, the owner resumes the epoch, and renews it once the bucket answers.
   It has granted nothing by then, so no rule of the handoff changes. A renewal now refuses its open chunk only when the epoch has stopped, since the cached rows contain those operations.
 - **Rejected.** Stopping the journal together with the requests: a log slot in flight may need a record to commit.
-- **Cost.** Requests still wait for up to about 2 s, until the bucket is unreachable. The renewal of a full journal is not abandoned, since that epoch has few slots left.
+- **Cost.** Requests still wait for up to about 2 s, until the bucket is unreachable.
+- **A full journal.** Its renewal was first not abandoned, since that epoch has few slots left. But an outage of their bucket uses none of them, so the same rule now applies.
 - **Test.** `BlockedContainerTest.ownerServesIfItsJournalBucketFailsAfterItsRenewalHasStoppedTheEpoch`.
   It catches the mutant `resume-after-refused-chunk`. `model/handoff.pml` permits the resumption, and `UNSAFE_RESUME_AFTER_TIMEOUT` shows that it must precede the grant.

@@ -33,7 +33,7 @@ public interface ContainerFactory {
      */
     CompletableFuture<?> importIfAccepted(int containerId, Runnable onStart);
 
-    /** Returns whether the store has an epoch of the container after {@code epoch}. Makes one attempt. */
+    /** Returns whether the store has an epoch of the container after {@code epoch} that this process has not claimed. Makes one attempt. */
     CompletableFuture<Boolean> hasLaterEpoch(int containerId, long epoch);
 
     /**

@@ -24,6 +24,7 @@ import io.epochstore.core.maintenance.gc.BatchBudget;
 import io.epochstore.core.maintenance.retention.WallClockHistory;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.EpochListing;
+import io.epochstore.core.recovery.AttemptIds;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
@@ -131,7 +132,8 @@ public final class ContainerRuntime implements ContainerFactory {
                 schedulers,
                 new BatchBudget(config.gc()),
                 new CommitSchedule(config.commit().policy(), environment),
-                new WallClockHistory(environment.clock()));
+                new WallClockHistory(environment.clock()),
+ AttemptIds.createRandom(environment.random()));
     }
 
     public BlockCache getBlockCache() {
@@ -196,7 +198,17 @@ public final class ContainerRuntime implements ContainerFactory {
     @Override
     public CompletableFuture<Boolean> hasLaterEpoch(int containerId, long epoch) {
         var store = new ContainerStore(node.store(), node.buckets(), node.clusterId(), containerId, Rereader.NONE);
-        return node.environment().scheduler().fork("probe-epoch", () -> store.isSuperseded(epoch));
+        return node.environment().scheduler().fork("probe-epoch", () -> {
+            long lastOwnEpoch = epoch;
+            while (store.isSuperseded(lastOwnEpoch)) {
+                if (EpochRecord.readIfIntact(store, ++lastOwnEpoch)
+                        .filter(node.attemptIds()::isOwnClaim)
+                        .isEmpty()) {
+                    return true;
+                }
+            }
+            return false;
+        });
     }
 
     @Override

@@ -154,7 +154,7 @@ final class EpochTransition {
                 "grant-epoch",
                 () -> Handoff.grantNextEpoch(
                         scope.getStore(),
-                        environment.clock(),
+                        environment,
                         offer,
                         takeover.chooseLeaseDuration(),
                         stopped.state(),

@@ -8,6 +8,7 @@ import io.epochstore.core.maintenance.compaction.CompactionMemory;
 import io.epochstore.core.maintenance.gc.BatchBudget;
 import io.epochstore.core.maintenance.retention.WallClockHistory;
 import io.epochstore.core.read.range.ReadResources;
+import io.epochstore.core.recovery.AttemptIds;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.witness.Witness;
 import io.epochstore.core.write.checkpoint.CheckpointSlots;
@@ -49,4 +50,5 @@ record NodeResources(
         StoreSchedulers schedulers,
         BatchBudget gcBudget,
         CommitSchedule commitSchedule,
-        WallClockHistory wallClockHistory) {}
+        WallClockHistory wallClockHistory,
+        AttemptIds attemptIds) {}

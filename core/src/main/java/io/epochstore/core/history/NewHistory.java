@@ -183,7 +183,7 @@ public final class NewHistory {
         editRows.accept(batch);
         forks.flushBatch();
         // The buckets are chosen from the latest bucket record that this process knows, like those of a first epoch.
-        EpochPlacement placement = EpochPlacement.HASHED.chooseNext(store, getFirstEpoch());
+        EpochPlacement placement = EpochPlacement.HASHED.chooseNext(store, environment.scheduler(), getFirstEpoch());
         boundary.claimFirstEpoch(
                 new JournalState(
                                 store.containerId(),

@@ -21,6 +21,7 @@ import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.scheduler.RequestClass;
+import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -98,12 +99,13 @@ public record EpochRecord(
     /** Returns the record that follows {@code lastVersion}, with newly chosen buckets. Blocks. */
     static EpochRecord buildSuccessor(
             ContainerStore store,
+            Scheduler scheduler,
             String ownerId,
             UUID attemptId,
             JournalState lastVersion,
             EpochEnd end,
             long timeMillis) {
-        EpochPlacement placement = lastVersion.placement().chooseNext(store, lastVersion.epoch() + 1);
+        EpochPlacement placement = lastVersion.placement().chooseNext(store, scheduler, lastVersion.epoch() + 1);
         return new EpochRecord(
                 ownerId,
                 attemptId,

@@ -15,7 +15,7 @@ import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.format.log.LogQuorum;
 import io.epochstore.core.format.log.StoredLogHeader;
-import io.epochstore.runtime.Clock;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.nio.ByteBuffer;
@@ -43,7 +43,7 @@ public final class Handoff {
      */
     public static HandoffGrant grantNextEpoch(
             ContainerStore store,
-            Clock clock,
+            Environment environment,
             HandoffOffer offer,
             Duration leaseDuration,
             RecoveredState last,
@@ -51,11 +51,12 @@ public final class Handoff {
             List<Long> minimumNameVersions) {
         EpochRecord next = EpochRecord.buildSuccessor(
                         store,
+ environment.scheduler(),
                         offer.ownerId(),
                         offer.attemptId(),
                         last.journal(),
                         EpochEnd.ofStoppedOwner(last.journal(), log.getCommittedOffset()),
-                        store.getTimeMillis(clock))
+                        store.getTimeMillis(environment.clock()))
                 .withLeaseDuration(leaseDuration);
         next.create(store);
         BinaryWriter content = new BinaryWriter().writeBytes(next.encode(store.clusterId()));

@@ -67,6 +67,7 @@ public final class Takeover {
     private final Scheduler scheduler;
     private final TakeoverBudget.Account account;
     private final ContainerWitness witness;
+    private final AttemptIds attemptIds;
     private final EpochSearch epochs;
     private final Consumer<RecoveredState> verifyJournalEnd;
     private @Nullable EpochRecovery prefetched;
@@ -88,7 +89,7 @@ public final class Takeover {
 
     /** Creates a takeover that waits for {@code account}. The headers that it returns stay charged to that account. */
     public Takeover(ContainerStore store, Environment environment, TakeoverBudget.Account account) {
-        this(store, environment, account, ContainerWitness.NONE, _ -> {});
+        this(store, environment, account, ContainerWitness.NONE, AttemptIds.createRandom(environment.random()), _ -> {});
     }
 
     /**
@@ -102,8 +103,10 @@ public final class Takeover {
             Environment environment,
             TakeoverBudget.Account account,
             ContainerWitness witness,
+            AttemptIds attemptIds,
             Consumer<RecoveredState> verifyJournalEnd) {
         this.witness = witness;
+        this.attemptIds = attemptIds;
         this.verifyJournalEnd = verifyJournalEnd;
         this.account = account;
         this.store = store;
@@ -462,7 +465,8 @@ public final class Takeover {
 
     /** The owner may have acknowledged slots since the takeover first read the witness. */
     private Revocation revokeEpoch(EpochRecovery recovery) {
-        Revocation revocation = callWitness(() -> witness.revokeEpoch(recovery.getEpoch(), scheduler));
+        Revocation revocation = callWitness(() -> attemptIds.isOwnClaim(recovery.getEpochRecord())
+ ? witness.revokeOwnClaim(recovery.getEpoch(), scheduler) : witness.revokeEpoch(recovery.getEpoch(), scheduler));
         verifyPosition(recovery, revocation.position());
         return revocation;
     }
@@ -534,6 +538,7 @@ public final class Takeover {
         RecoveredState last = previous.state();
         EpochRecord successor = EpochRecord.buildSuccessor(
                 store,
+                scheduler,
                 ownerId,
                 generateAttemptId(),
                 last.journal(),
@@ -548,7 +553,7 @@ public final class Takeover {
 
     private EpochRecord buildFirstRecord(String ownerId) {
         JournalState snapshot = JournalState.createInitial(store.containerId())
-                .withPlacement(EpochPlacement.HASHED.chooseNext(store, Format.FIRST_EPOCH));
+                .withPlacement(EpochPlacement.HASHED.chooseNext(store, scheduler, Format.FIRST_EPOCH));
         return new EpochRecord(ownerId, generateAttemptId(), 0, 0, snapshot, List.of());
     }
 
@@ -565,6 +570,6 @@ public final class Takeover {
     }
 
     private UUID generateAttemptId() {
-        return new UUID(environment.random().nextLong(), environment.random().nextLong());
+        return attemptIds.generateId(environment.random());
     }
 }

@@ -42,6 +42,11 @@ public interface ContainerWitness {
      */
     Revocation revokeEpoch(long epoch, Scheduler tasks);
 
+    /** Like {@link #revokeEpoch}, for a claim of this process. If that has no position here, it has acknowledged nothing. */
+    default Revocation revokeOwnClaim(long epoch, Scheduler tasks) {
+        return revokeEpoch(epoch, tasks);
+    }
+
     /**
      * Records a lower bound of the committed position. The object store must already have confirmed the claim and all slots
      * below the offsets.

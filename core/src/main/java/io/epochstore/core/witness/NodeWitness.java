@@ -69,8 +69,16 @@ public final class NodeWitness implements Witness, AutoCloseable {
 
         @Override
         public Revocation revokeEpoch(long epoch, Scheduler tasks) {
-            Optional<Revocation> revocation =
-                    retryRequest(() -> writeRevocation(epoch), own -> own.epoch() == epoch, tasks);
+            return revokeEpoch(epoch, own -> own.epoch() == epoch, tasks);
+        }
+
+        @Override
+        public Revocation revokeOwnClaim(long epoch, Scheduler tasks) {
+            return revokeEpoch(epoch, TakeoverHint::isCommitted, tasks);
+        }
+
+        private Revocation revokeEpoch(long epoch, Predicate<TakeoverHint> replacesWitness, Scheduler tasks) {
+            Optional<Revocation> revocation = retryRequest(() -> writeRevocation(epoch), replacesWitness, tasks);
             return new Revocation(
                     mergeOwnPosition(revocation.map(Revocation::position)),
                     revocation.filter(Revocation::isRecorded).isPresent());

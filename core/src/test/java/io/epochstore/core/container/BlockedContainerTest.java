@@ -5,6 +5,7 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.format.layout.Format;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
@@ -367,6 +368,49 @@ class BlockedContainerTest {
             release.complete(null);
             cluster.sleepMillis(20_000);
             assertThat(owner.getStatus().epoch()).isGreaterThan(1);
+        });
+    }
+
+    @Test
+    void ownerServesIfItsJournalBucketFailsDuringTheRenewalOfAFullJournal() {
+        runScenario(ContainerConfig.DEFAULT.withJournalRecordsPerEpoch(16), cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("a");
+            TestCluster.Writer writer = cluster.createSegment(owner, "truck");
+            var releaseLog = new CompletableFuture<Void>();
+            var releaseLastCopy = new CompletableFuture<Void>();
+            cluster.store.setFaultInjector(request -> {
+                if (request.operation() != StoreRequest.Operation.CREATE) {
+                    return new StoreFault.None();
+                }
+                if (request.key().contains("/log/")) {
+                    return new StoreFault.Hold(request.key().endsWith(".b3") ? releaseLastCopy : releaseLog);
+                }
+                return releaseLog.isDone() ? TestCluster.TRANSIENT_FAILURE : new StoreFault.None();
+            });
+            CompletableFuture<Long> first = cluster.startAppend(owner, writer.newAppend(1, "x"));
+            while (owner.getStatus().hint().journalOffset() <= 16) {
+                var _ = owner.auditNow(Format.FIRST_EPOCH);
+                cluster.sleepMillis(1000);
+            }
+            cluster.sleepMillis(1000);
+            CompletableFuture<Long> second = cluster.startAppend(owner, writer.newAppend(2, "y"));
+
+            // A slot whose last copy is late starts a journal record.
+            buckets.loseBucket(0);
+            releaseLog.complete(null);
+            cluster.sleepMillis(1000);
+            releaseLastCopy.complete(null);
+            cluster.sleepMillis(5000);
+            assertThat(first).isCompletedWithValue(0L);
+            assertThat(second).isCompletedWithValue(1L);
+            assertThat(owner.getStatus().epoch()).isEqualTo(1);
+
+            buckets.restoreBucket();
+            cluster.clearFaults();
+            cluster.sleepMillis(20_000);
+            assertThat(owner.getStatus().epoch()).isGreaterThan(1);
+            assertThat(cluster.readAll(owner, writer)).isEqualTo("xy");
         });
     }
 

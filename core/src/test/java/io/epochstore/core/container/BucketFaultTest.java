@@ -4,6 +4,8 @@ import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import com.google.common.collect.Maps;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.TakeoverHint;
@@ -81,12 +83,31 @@ class BucketFaultTest {
             CompletableFuture<Long> append = cluster.startAppend(next, writer.newAppend(1, "x"));
             cluster.sleepMillis(30_000);
 
-            KnownBug.expectFailure(
-                    "bug-unusable-new-log-bucket", () -> assertThat(append).isCompletedWithValue(0L));
+            assertThat(append).isCompletedWithValue(0L);
             buckets.restoreBucket();
             cluster.clearFaults();
             cluster.sleepMillis(30_000);
             assertThat(cluster.append(next, writer.newAppend(1, "x"))).isZero();
+            assertThat(cluster.append(next, writer.newAppend(2, "y"))).isEqualTo(1);
+            assertThat(cluster.findKeys("c3/E3/log/")).isNotEmpty().allMatch(key -> key.endsWith(".b1"));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void ownerKeepsItsEpochWhileNewLogBucketsAreUnusable(int logBucketCount) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            buckets.addLogBuckets(logBucketCount);
+            buckets.loseBucket(1);
+
+            cluster.sleepMillis(20_000);
+
+            // Two of three buckets suffice.
+            assertThat(owner.getStatus().epoch()).isEqualTo(logBucketCount == 1 ? 1 : 2);
+            assertThat(cluster.append(owner, writer.newAppend(1, "x"))).isZero();
         });
     }
 

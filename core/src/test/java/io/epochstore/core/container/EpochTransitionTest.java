@@ -6,6 +6,8 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.core.recovery.Takeover;
+import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ErrorCode;
@@ -32,6 +34,22 @@ import org.junit.jupiter.api.Test;
 
 class EpochTransitionTest {
     private static final String SECOND_RECORD = "c3/epoch/E2";
+
+    @Test
+    void laterEpochCountsOnlyIfAnotherProcessHasClaimedIt() {
+        runScenario(cluster -> {
+            cluster.openContainer("a").close();
+            cluster.openContainer("a").close();
+            ContainerRuntime node = cluster.getRuntime("a");
+            assertThat(cluster.await(node.hasLaterEpoch(CONTAINER_ID, 1))).isFalse();
+
+            var store = new ContainerStore(
+                    cluster.store.getBackingStore(), TestCluster.CLUSTER.clusterId(), CONTAINER_ID);
+            var _ = new Takeover(store, cluster.environment).claim("a", TakeoverHint.NONE);
+
+            assertThat(cluster.await(node.hasLaterEpoch(CONTAINER_ID, 1))).isTrue();
+        });
+    }
 
     @Test
     void handoffNeedsNoSealAndReadsOnlyToConfirmLogSlots() {

@@ -373,7 +373,7 @@ final class ContainerSupervisor {
 
     /**
      * A cached assignment may predate the takeover that fenced this node, and acting on it would fence the rightful
-     * owner. So a retry needs a fresh assignment or, without ZooKeeper, proof that nobody has claimed a later epoch.
+     * owner. So a retry needs a fresh assignment or, without ZooKeeper, proof that no other process has claimed a later epoch.
      */
     private boolean isRetryPermitted(long latestEpoch) {
         Optional<Role> role = roles.readFreshRole();

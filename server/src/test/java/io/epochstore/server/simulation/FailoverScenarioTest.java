@@ -227,13 +227,7 @@ class FailoverScenarioTest {
                     scheduler.await(append);
 
                     assertThat(rejections).hasSize(firstClaimFails ? 2 : 1);
-                    if (firstClaimFails) {
-                        KnownBug.expectFailure(
-                                "bug-own-claim-blocks-reopening",
-                                () -> assertThat(isServed).isTrue());
-                    } else {
-                        assertThat(isServed).isTrue();
-                    }
+                    assertThat(isServed).isTrue();
                 })));
     }
 

@@ -10,6 +10,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.objectstore.BucketLayout;
+import io.epochstore.runtime.Scheduler;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -38,31 +39,40 @@ public record EpochPlacement(int bucketRecordNumber, int recordBucket, int journ
 
     /**
      * Chooses the buckets of {@code epoch}, which follows this placement's epoch. Blocks. Without log buckets, the log
-     * shares the journal's bucket, so that a failed bucket stops as few containers as possible.
+     * shares the journal's bucket, so that a failed bucket stops as few containers as possible. It also does while new log
+     * buckets are unusable, since only they could end an epoch that names them.
      */
-    public EpochPlacement chooseNext(ContainerStore store, long epoch) {
+    public EpochPlacement chooseNext(ContainerStore store, Scheduler scheduler, long epoch) {
         BucketRecord bucketRecord = store.buckets().requireRecord(bucketRecordNumber, store.objects());
-        int chunkBucket = store.buckets().chooseChunkBucket();
         List<Integer> activeLogBuckets = bucketRecord.listActive(BucketRecord.Role.LOG);
+        boolean usesLogBuckets = activeLogBuckets.equals(logBuckets)
+                || (!activeLogBuckets.isEmpty() && UsableBuckets.hasMajority(store, scheduler, activeLogBuckets));
+        int chunkBucket = store.buckets().chooseChunkBucket();
         return new EpochPlacement(
                 bucketRecord.number(),
                 store.locateEpochRecord(epoch),
                 chunkBucket,
-                activeLogBuckets.isEmpty() ? List.of(chunkBucket) : activeLogBuckets);
+                usesLogBuckets ? activeLogBuckets : List.of(chunkBucket));
     }
 
     /**
-     * Returns whether {@link #chooseNext} would cite a newer bucket record, or avoid an unhealthy bucket, and neither the end
-     * of this epoch nor the log of the next would wait for a bucket that is down.
+     * Returns whether {@link #chooseNext} would cite a newer bucket record, move the log or avoid an unhealthy bucket, and neither
+     * the end of this epoch nor the log of the next would wait for a bucket that is down.
      */
     public boolean isOutdated(BucketDirectory buckets) {
-        if (buckets.getRecord().number() <= bucketRecordNumber && !buckets.hasBetterAlternative(journalBucket)) {
+        List<Integer> nextLog = buckets.getRecord().listActive(BucketRecord.Role.LOG);
+        boolean movesLog = !nextLog.isEmpty() && !nextLog.equals(logBuckets);
+        if (!movesLog
+                && buckets.getRecord().number() <= bucketRecordNumber
+                && !buckets.hasBetterAlternative(journalBucket)) {
             return false;
         }
-        List<Integer> nextLog = buckets.getRecord().listActive(BucketRecord.Role.LOG);
-        long unreachableCount =
-                nextLog.stream().filter(bucket -> !buckets.isReachable(bucket)).count();
-        return buckets.isReachable(journalBucket) && unreachableCount <= nextLog.size() / 2;
+        long unusableCount = nextLog.stream()
+                .filter(bucket -> !(movesLog && !logBuckets.contains(bucket)
+                        ? buckets.isHealthy(bucket)
+                        : buckets.isReachable(bucket)))
+                .count();
+        return buckets.isReachable(journalBucket) && unusableCount <= nextLog.size() / 2;
     }
 
     /** Returns whether one of {@code logBuckets} is retired. Only a loss of that bucket leaves a latest epoch so. */
