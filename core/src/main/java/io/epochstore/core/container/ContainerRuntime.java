@@ -23,8 +23,8 @@ import io.epochstore.core.maintenance.compaction.CompactionMemory;
 import io.epochstore.core.maintenance.gc.BatchBudget;
 import io.epochstore.core.maintenance.retention.WallClockHistory;
 import io.epochstore.core.read.range.ReadResources;
-import io.epochstore.core.recovery.EpochListing;
 import io.epochstore.core.recovery.AttemptIds;
+import io.epochstore.core.recovery.EpochListing;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
@@ -133,7 +133,7 @@ public final class ContainerRuntime implements ContainerFactory {
                 new BatchBudget(config.gc()),
                 new CommitSchedule(config.commit().policy(), environment),
                 new WallClockHistory(environment.clock()),
- AttemptIds.createRandom(environment.random()));
+                AttemptIds.createRandom(environment.random()));
     }
 
     public BlockCache getBlockCache() {

@@ -60,7 +60,8 @@ final class EpochScope {
                 takeoverObjects, node.buckets(), node.clusterId(), containerId, Rereader.withBackoff(environment));
         tableStore =
                 new TableStore(store, tasks, node.blockCache(), node.config().table());
-        takeover = new Takeover(takeoverStore, environment, takeoverAccount, witness, node.attemptIds(), this::verifyJournalEnd);
+        takeover = new Takeover(
+                takeoverStore, environment, takeoverAccount, witness, node.attemptIds(), this::verifyJournalEnd);
     }
 
     Environment getEnvironment() {

@@ -51,7 +51,7 @@ public final class Handoff {
             List<Long> minimumNameVersions) {
         EpochRecord next = EpochRecord.buildSuccessor(
                         store,
- environment.scheduler(),
+                        environment.scheduler(),
                         offer.ownerId(),
                         offer.attemptId(),
                         last.journal(),

@@ -89,7 +89,13 @@ public final class Takeover {
 
     /** Creates a takeover that waits for {@code account}. The headers that it returns stay charged to that account. */
     public Takeover(ContainerStore store, Environment environment, TakeoverBudget.Account account) {
-        this(store, environment, account, ContainerWitness.NONE, AttemptIds.createRandom(environment.random()), _ -> {});
+        this(
+                store,
+                environment,
+                account,
+                ContainerWitness.NONE,
+                AttemptIds.createRandom(environment.random()),
+                _ -> {});
     }
 
     /**
@@ -466,7 +472,8 @@ public final class Takeover {
     /** The owner may have acknowledged slots since the takeover first read the witness. */
     private Revocation revokeEpoch(EpochRecovery recovery) {
         Revocation revocation = callWitness(() -> attemptIds.isOwnClaim(recovery.getEpochRecord())
- ? witness.revokeOwnClaim(recovery.getEpoch(), scheduler) : witness.revokeEpoch(recovery.getEpoch(), scheduler));
+                ? witness.revokeOwnClaim(recovery.getEpoch(), scheduler)
+                : witness.revokeEpoch(recovery.getEpoch(), scheduler));
         verifyPosition(recovery, revocation.position());
         return revocation;
     }

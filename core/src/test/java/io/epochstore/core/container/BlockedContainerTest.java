@@ -5,7 +5,6 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.core.format.layout.Format;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
@@ -17,6 +16,7 @@ import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.UnreadableRangeException;

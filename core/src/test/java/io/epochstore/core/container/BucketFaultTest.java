@@ -4,15 +4,12 @@ import static io.epochstore.core.container.TestCluster.TRANSIENT_FAILURE;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import com.google.common.collect.Maps;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.simulation.SimulatedBuckets;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -22,6 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BucketFaultTest {
     private static final int BUCKET_COUNT = 3;

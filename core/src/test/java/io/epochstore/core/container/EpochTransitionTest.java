@@ -6,8 +6,6 @@ import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstore.core.recovery.Takeover;
-import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ErrorCode;
@@ -20,7 +18,9 @@ import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.repair.fsck.FsckReport;
@@ -43,8 +43,8 @@ class EpochTransitionTest {
             ContainerRuntime node = cluster.getRuntime("a");
             assertThat(cluster.await(node.hasLaterEpoch(CONTAINER_ID, 1))).isFalse();
 
-            var store = new ContainerStore(
-                    cluster.store.getBackingStore(), TestCluster.CLUSTER.clusterId(), CONTAINER_ID);
+            var store =
+                    new ContainerStore(cluster.store.getBackingStore(), TestCluster.CLUSTER.clusterId(), CONTAINER_ID);
             var _ = new Takeover(store, cluster.environment).claim("a", TakeoverHint.NONE);
 
             assertThat(cluster.await(node.hasLaterEpoch(CONTAINER_ID, 1))).isTrue();

@@ -26,7 +26,13 @@ public final class SkippedEpochs {
             markSkipped(next, lastSkippedEpoch).create(store);
             JournalState skipped = next.snapshot();
             next = EpochRecord.buildSuccessor(
-                    store, environment.scheduler(), "old", new UUID(7, skipped.epoch()), skipped, EpochEnd.ofStoppedOwner(skipped, 0), 0);
+                    store,
+                    environment.scheduler(),
+                    "old",
+                    new UUID(7, skipped.epoch()),
+                    skipped,
+                    EpochEnd.ofStoppedOwner(skipped, 0),
+                    0);
         }
         if (completes) {
             next.create(store);

@@ -6,7 +6,6 @@ import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.FenceKey;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.peer.Exclusion;

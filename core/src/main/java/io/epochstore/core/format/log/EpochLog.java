@@ -125,6 +125,9 @@ public final class EpochLog implements AutoCloseable {
 
         boolean needsConfirmation;
 
+        /** Whether its missing copies have counted against their buckets. */
+        boolean isLate;
+
         PendingChunk(LogChunk chunk, CancellableStore requests) {
             this.chunk = chunk;
             this.key = chunk.header().key();
@@ -447,9 +450,11 @@ public final class EpochLog implements AutoCloseable {
     }
 
     private void recordLateCopies(PendingChunk pending) {
-        pending.timers.forEach(Cancellable::cancel);
-        streamIndexes(~pending.storedMask).forEach(writeSet::recordLateCopy);
-        reviewWriteSet();
+        if (!pending.isLate) {
+            pending.isLate = true;
+            streamIndexes(~pending.storedMask).forEach(writeSet::recordLateCopy);
+            reviewWriteSet();
+        }
     }
 
     /** The record states the committed offset, so that a contender needs only the latest write set. */
