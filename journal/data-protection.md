@@ -47,6 +47,13 @@ every dead pack byte and every dead table row of the container. That makes it re
 - Under the pin of a repair or a promotion the scrub fails. Rewriting those objects would destroy what the pin exists to keep.
 - A request that a fenced owner sends later can still create an object. No protocol on a store without leases excludes that, so the manual states it.
 
+The audit line of an erasure has the id and no name. A name can identify a person, and logs are shipped to systems that no scrub reaches. A hash was rejected: the names of a fleet can be enumerated.
+
+## Totals on the status page
+
+Counters in the tables would need a read for each blind write of an extent, a backfill of every old store, and a rebuild in `repair`. Owners instead run the query of `segment usage` while the page is open,
+and then pause for 20 times its duration. A cluster that nobody watches pays nothing.
+
 ## Measurements
 
 Single runs of the commands against two nodes and 8 containers on emulated S3 Standard, on a few cores of a loaded machine. Each includes 2 to 3 s of JVM start.

@@ -84,7 +84,7 @@ class RepairedBackupTest {
             cluster.runRepair(RepairOptions.DEFAULT);
             cluster.runRepair(RepairOptions.DEFAULT.withDecision(new Decision.Adopt(_ -> true)));
 
-            Backup backup = cluster.createBackup();
+            cluster.createBackup();
             pruneEarlierBackups(site, Pruner.Sweep.NEVER);
 
             assertThat(cluster.<SegmentInfo>callOwner(0, owner -> owner.getSegmentInfo("truck"))

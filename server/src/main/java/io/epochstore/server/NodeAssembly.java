@@ -261,7 +261,7 @@ public final class NodeAssembly {
                 () -> CompletableFuture.allOf(eventLoops.whenResponsive(), agent.whenResponsive()),
                 this::isReady,
                 member -> member.equals(context.self())
-                        ? CompletableFuture.completedFuture(adminService.createNodeReport())
+                        ? CompletableFuture.completedFuture(adminService.createStatusPageReport())
                         : peerClient.requestReport(member));
     }
 

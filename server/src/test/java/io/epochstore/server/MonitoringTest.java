@@ -90,6 +90,23 @@ class MonitoringTest {
     }
 
     @Test
+    void statusPageSumsTheSegmentsOfAllNodes() throws IOException {
+        try (var cluster = new TestCluster(directory, 2)) {
+            for (int containerId = 0; containerId < TestCluster.CONTAINER_COUNT; containerId++) {
+                cluster.getClient()
+                        .openWriter(cluster.createSegment(containerId))
+                        .join()
+                        .append(ByteString.copyFrom(new byte[100_000]))
+                        .join();
+            }
+
+            waitUntil(
+                    "the page has the totals",
+                    () -> sendRequest(cluster, "GET", "/").body().contains("6 segments retain 0.6 MB, stored in 0."));
+        }
+    }
+
+    @Test
     void reportsADamagedRangeUntilItsObjectIsRestored() throws IOException {
         try (var cluster = new TestCluster(directory, 1)) {
             long segmentId = cluster.createSegment(0);

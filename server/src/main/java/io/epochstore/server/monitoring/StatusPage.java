@@ -4,6 +4,7 @@ import static io.epochstore.server.monitoring.HtmlTable.renderElement;
 
 import io.epochstore.protocol.ReplicaLags;
 import io.epochstore.protocol.v1.ContainerReport;
+import io.epochstore.protocol.v1.ContainerUsage;
 import io.epochstore.protocol.v1.DamageReport;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.TakeoverReport;
@@ -96,6 +97,7 @@ final class StatusPage {
                 containers.size() == containerCount ? "healthy" : "unhealthy",
                 "%s of %s containers serving, %s MB/s appended"
                         .formatted(containers.size(), containerCount, formatAppendRate(containers))));
+        html.append(renderElement("p", "source", formatUsage(containers, containerCount)));
         ReplicaLags.findLag(snapshot.getReports())
                 .ifPresent(lag -> html.append(renderElement("p", "source", "Replica lag: " + lag.toSeconds() + " s")));
         if (snapshot.viewStale()) {
@@ -111,6 +113,29 @@ final class StatusPage {
             html.append(renderElement("p", "unhealthy", "Retention is paused by " + cause));
         }
         return html.toString();
+    }
+
+    private static String formatUsage(List<ContainerReport> containers, int containerCount) {
+        List<ContainerUsage> usages = containers.stream()
+                .filter(ContainerReport::hasUsage)
+                .map(ContainerReport::getUsage)
+                .toList();
+        if (usages.isEmpty()) {
+            return "Segments and stored bytes are being measured";
+        }
+        return String.format(
+                Locale.ROOT,
+                "%,d segments retain %s MB, stored in %s MB (%s of %s containers, measured up to %s s ago)",
+                usages.stream().mapToLong(ContainerUsage::getSegmentCount).sum(),
+                formatMegabytes(usages.stream()
+                        .mapToLong(ContainerUsage::getRetainedBytes)
+                        .sum()),
+                formatMegabytes(usages.stream()
+                        .mapToLong(ContainerUsage::getStoredBytes)
+                        .sum()),
+                usages.size(),
+                containerCount,
+                usages.stream().mapToLong(ContainerUsage::getAgeMillis).max().orElseThrow() / 1000);
     }
 
     private static String renderDamage(ClusterSnapshot snapshot) {
@@ -206,6 +231,8 @@ final class StatusPage {
                 "Node",
                 "State",
                 "Epoch",
+                "Segments",
+                "Stored MB",
                 "Append MB/s",
                 "Live log MB",
                 "Log age s",
@@ -232,6 +259,10 @@ final class StatusPage {
                             container.nodeId(),
                             "serving",
                             report.getEpoch(),
+                            report.hasUsage() ? report.getUsage().getSegmentCount() : "",
+                            report.hasUsage()
+                                    ? formatMegabytes(report.getUsage().getStoredBytes())
+                                    : "",
                             formatMegabytes(report.getAppendBytesPerSecond()),
                             formatMegabytes(report.getLiveLogBytes()),
                             report.getLiveLogAgeMillis() / 1000,

@@ -66,6 +66,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     private final RetentionBarrier retentionBarrier;
     private final IdentityGuard identity;
     private final ReplicaLag replicaLag;
+    private final UsageCache usage;
     private final DepartedMembers departedMembers = new DepartedMembers();
 
     public AdminService(
@@ -88,6 +89,10 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         this.retentionBarrier = retentionBarrier;
         this.identity = identity;
         this.replicaLag = new ReplicaLag(context.clock());
+        this.usage = new UsageCache(
+                context.clock(),
+                context.scheduler(),
+                containerId -> host.getContainer(containerId).getRemovals());
         this.operations = new ClusterOperations(context.coordinator());
         this.drains = new NodeDrains(context.coordinator());
         context.coordinator().addListener(departedMembers::observeView);
@@ -126,7 +131,19 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
         completeCall(responses, createNodeReport());
     }
 
-    public NodeReport createNodeReport() {
+    /** Returns a report with the latest usage of each container, and starts to measure that again. */
+    public NodeReport createStatusPageReport() {
+        NodeReport.Builder report = createNodeReport().toBuilder();
+        usage.startRefresh(report.getContainersList().stream()
+                .map(ContainerReport::getContainerId)
+                .toList());
+        report.getContainersBuilderList()
+                .forEach(
+                        container -> usage.findUsage(container.getContainerId()).ifPresent(container::setUsage));
+        return report.build();
+    }
+
+    private NodeReport createNodeReport() {
         MemoryBudget budget = context.factory().getAppendBudget();
         NodeReport.Builder report = NodeReport.newBuilder()
                 .setNodeId(context.self().getNodeId())

@@ -93,7 +93,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
 
     @Override
     public void getNodeStatus(GetNodeStatusRequest request, StreamObserver<NodeReport> responses) {
-        admin.getNodeStatus(request, responses);
+        completeCall(responses, admin.createStatusPageReport());
     }
 
     @Override
