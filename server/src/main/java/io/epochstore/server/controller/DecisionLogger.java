@@ -74,9 +74,10 @@ final class DecisionLogger {
                     MemberHealth.readFrom(current).weightPercent());
         } else if (current.getWeightReductionPercent() > previous.getWeightReductionPercent()) {
             LOG.info(
-                    "Node {} has a capacity weight of {}%. Its probes take: {}",
+                    "Node {} has a capacity weight of {}%. Its commits take {} ms, and its probes: {}",
                     current.getMember().getNodeId(),
                     MemberHealth.readFrom(current).weightPercent(),
+                    cluster.getHealth(current).heartbeat().getCommits().getMeanDelayMillis(),
                     cluster.getHealth(current).heartbeat().getProbesList().stream()
                             .map(result -> result.getKind() + " " + result.getSustainedMillis() + " ms")
                             .collect(Collectors.joining(", ")));

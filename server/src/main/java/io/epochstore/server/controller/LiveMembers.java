@@ -214,7 +214,9 @@ final class LiveMembers {
     private int computeScorePercent(long member) {
         PeerHealth health = cluster.getHealth(member);
         return health.isAlive() || !isDraining(member)
-                ? probes.computeScorePercent(health, capacities.getDelayLimitMillis())
+                ? Math.min(
+                        probes.computeScorePercent(health, capacities.getDelayLimitMillis()),
+                        capacities.computeScorePercent(health))
                 : MemberHealth.FULL_PERCENT;
     }
 

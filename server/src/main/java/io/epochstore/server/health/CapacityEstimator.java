@@ -1,5 +1,6 @@
 package io.epochstore.server.health;
 
+import com.google.common.primitives.Doubles;
 import io.epochstore.protocol.v1.peer.CommitSummary;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.heartbeat.PeerHealth;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -23,6 +25,11 @@ public final class CapacityEstimator {
     private static final Duration DELAY_TOLERANCE = Duration.ofMillis(500);
     private static final int OUTLIER_FACTOR = 2;
 
+    // A member whose mean delay exceeds this tolerance and this multiple of the median gets less load before it is
+    // saturated.
+    private static final Duration MEAN_DELAY_TOLERANCE = Duration.ofMillis(200);
+    private static final double MEAN_OUTLIER_FACTOR = 1.5;
+
     /** After a shared fault, members finish their backlogs at different times, and the later the longer it has lasted. */
     private static final double BASELINE_DECAY_MILLIS_PER_SECOND = 500;
 
@@ -32,7 +39,7 @@ public final class CapacityEstimator {
     /** The rest of the throughput drains the backlog. */
     private static final double LIMIT_RATIO = 0.7;
 
-    /** A brief fault hardly shows any throughput, so one decrease keeps at least this share of the load. */
+    /** A brief fault hardly shows any throughput, so one decrease keeps at least this share of the load, and the first one also of the mean. */
     private static final double MIN_DECREASE_RATIO = 0.3;
 
     /** A lower load delays no commit, so a limit could not help. */
@@ -52,21 +59,25 @@ public final class CapacityEstimator {
     private final Map<Long, Change> changesByMember = new HashMap<>();
     private double baselineMillis;
     private long baselineNanos;
+    private long medianMeanDelayMillis;
+    private double meanActiveLoad;
 
     /** When a limit was first seen in the assignment. A planned one may never be written. */
     private record Change(long limitBytesPerSecond, long timeNanos) {}
 
-    /** Returns the saturated ones of {@code members}. One that commits nothing is stalled instead. */
+    /** Updates the medians that the other methods use, and returns the saturated members. One that commits nothing is stalled instead. */
     public Set<Long> findSaturatedMembers(Collection<Long> members, LongFunction<PeerHealth> peers, long nowNanos) {
-        long[] peaksMillis = members.stream()
-                .mapToLong(member -> getSummary(peers.apply(member)).getPeakDelayMillis())
-                .filter(millis -> millis > 0)
-                .sorted()
-                .toArray();
+        List<PeerHealth> active = members.stream()
+                .map(peers::apply)
+                .filter(health -> getSummary(health).getPeakDelayMillis() > 0)
+                .toList();
+        medianMeanDelayMillis = computeMedian(active, CommitSummary::getMeanDelayMillis);
+        meanActiveLoad = active.stream()
+                .mapToLong(PeerHealth::getLoadBytesPerSecond)
+                .average()
+                .orElse(0);
         baselineMillis = Math.max(
-                peaksMillis.length == 0
-                        ? 0
-                        : (double) Math.min(MAX_BASELINE.toMillis(), peaksMillis[(peaksMillis.length - 1) / 2]),
+                (double) Math.min(MAX_BASELINE.toMillis(), computeMedian(active, CommitSummary::getPeakDelayMillis)),
                 baselineMillis - BASELINE_DECAY_MILLIS_PER_SECOND * (double) (nowNanos - baselineNanos) / 1e9);
         baselineNanos = nowNanos;
         return members.stream()
@@ -79,9 +90,26 @@ public final class CapacityEstimator {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns the highest delay that the recent commits of most members explain, as of {@link #findSaturatedMembers}. */
+    /** Returns the highest delay that the recent commits of most members explain. */
     public double getDelayLimitMillis() {
         return Math.max((double) DELAY_TOLERANCE.toMillis(), OUTLIER_FACTOR * baselineMillis);
+    }
+
+    /** Returns a weight in inverse proportion to the mean commit delay, which never excludes. A larger load may take longer. */
+    public int computeScorePercent(PeerHealth member) {
+        long load = member.getLoadBytesPerSecond();
+        if (load < MIN_LOAD_BYTES_PER_SECOND) {
+            return MemberHealth.FULL_PERCENT;
+        }
+        double limitMillis = Math.max(1, (double) load / Math.max(1, meanActiveLoad))
+                * Doubles.max(
+                        (double) MEAN_DELAY_TOLERANCE.toMillis(),
+                        MEAN_OUTLIER_FACTOR * (double) medianMeanDelayMillis,
+                        baselineMillis);
+        double weight = limitMillis / (double) Math.max(1, getSummary(member).getMeanDelayMillis());
+        return Math.max(
+                HealthPolicy.MIN_SCORE_PERCENT,
+                MemberHealth.HEALTHY.limitWeight(Math.min(1, weight)).weightPercent());
     }
 
     /** Lowers the limits of {@code overloadedMembers}, raises the others, and reduces each weight in {@code entries} to its limit. */
@@ -105,7 +133,7 @@ public final class CapacityEstimator {
             Duration age = Duration.ofNanos(nowNanos - observeLimit(getId(entry), limit, nowNanos));
             if (overloadedMembers.contains(getId(entry))) {
                 if (limit == 0 || age.compareTo(DECREASE_INTERVAL) >= 0) {
-                    entry.setLoadLimitBytesPerSecond(decreaseLimit(limit, peers.apply(getId(entry))));
+                    entry.setLoadLimitBytesPerSecond(decreaseLimit(limit, peers.apply(getId(entry)), meanLoad));
                 }
             } else if (limit > 0 && age.compareTo(INCREASE_INTERVAL) >= 0 && serving.contains(entry)) {
                 double raised = (double) limit + INCREASE_RATIO * meanLoad;
@@ -128,14 +156,14 @@ public final class CapacityEstimator {
                 .timeNanos();
     }
 
-    private static long decreaseLimit(long limit, PeerHealth health) {
+    private static long decreaseLimit(long limit, PeerHealth health, double meanLoad) {
         long load = health.getLoadBytesPerSecond();
         if (load < MIN_LOAD_BYTES_PER_SECOND) {
             return limit;
         }
         long decreased = (long) Math.max(
                 LIMIT_RATIO * (double) getSummary(health).getThroughputBytesPerSecond(),
-                MIN_DECREASE_RATIO * (double) load);
+                MIN_DECREASE_RATIO * Math.max((double) load, limit == 0 ? meanLoad : 0));
         return limit == 0 ? decreased : Math.min(limit, decreased);
     }
 
@@ -156,6 +184,16 @@ public final class CapacityEstimator {
     private static double computeWeight(MemberEntry.Builder entry, double fullLoad) {
         long limit = entry.getLoadLimitBytesPerSecond();
         return limit == 0 ? 1 : Math.min(1, (double) limit / fullLoad);
+    }
+
+    /** Returns the lower median, so that one of two members can be an outlier. */
+    private static long computeMedian(List<PeerHealth> members, ToLongFunction<CommitSummary> field) {
+        long[] sorted = members.stream()
+                .map(CapacityEstimator::getSummary)
+                .mapToLong(field)
+                .sorted()
+                .toArray();
+        return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
     }
 
     private static CommitSummary getSummary(PeerHealth health) {

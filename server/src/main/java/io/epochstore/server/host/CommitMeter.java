@@ -8,18 +8,30 @@ import java.util.LongSummaryStatistics;
 import java.util.Queue;
 
 /**
- * Summarizes the commits of a node's last ticks. A tick's delay is the median of its active containers, so a slow bucket or the
- * backlog of a few new containers does not raise it, but a saturated link or processor does. Not thread-safe.
+ * Summarizes the commits of a node's last ticks. A tick's delay is the median of its active containers, so a slow bucket does not
+ * raise it, but a saturated link or processor does. Not thread-safe.
  */
 public final class CommitMeter {
     /** With ticks of 200 ms, a node whose queue grows is reported after 1.4 s. A pause of the process is only one tick. */
     private static final int WINDOW_TICK_COUNT = 7;
 
+    private static final int SMOOTHING_TICK_COUNT = 25;
+
+    /** Bounds what a brief fault adds to the mean. */
+    private static final long MAX_SMOOTHED_DELAY_MILLIS = 1_000;
+
+    private static final long NO_DELAY = -1;
+
     private final Queue<Tick> ticks = EvictingQueue.create(WINDOW_TICK_COUNT);
+    private double meanDelayMillis;
     private long lastTickNanos;
 
-    /** What one container has done in a tick, in which it has committed or waited for {@code delayMillis}. */
-    public record Sample(long delayMillis, long loadBytes, boolean committed) {}
+    /**
+     * What one container has done in a tick, in which it has committed or waited for {@code delayMillis}.
+     *
+     * @param catchingUp whether it has just opened, so that its delay is that of its clients' backlog
+     */
+    public record Sample(long delayMillis, long loadBytes, boolean committed, boolean catchingUp) {}
 
     private record Tick(long delayMillis, long loadBytes, boolean committed, long durationNanos) {}
 
@@ -29,31 +41,45 @@ public final class CommitMeter {
 
     /** Records the {@code samples} of the active containers. A tick without any ends a sustained delay. */
     public void recordTick(List<Sample> samples, long nowNanos) {
-        long[] delaysMillis =
-                samples.stream().mapToLong(Sample::delayMillis).sorted().toArray();
+        long[] delaysMillis = samples.stream()
+                .filter(sample -> !sample.catchingUp())
+                .mapToLong(Sample::delayMillis)
+                .sorted()
+                .toArray();
+        long delayMillis = delaysMillis.length == 0 ? NO_DELAY : delaysMillis[(delaysMillis.length - 1) / 2];
         ticks.add(new Tick(
-                samples.isEmpty() ? -1 : delaysMillis[(delaysMillis.length - 1) / 2],
+                delayMillis,
                 samples.stream().mapToLong(Sample::loadBytes).sum(),
                 samples.stream().anyMatch(Sample::committed),
                 nowNanos - lastTickNanos));
         lastTickNanos = nowNanos;
+        if (delayMillis != NO_DELAY) {
+            meanDelayMillis += ((double) Math.min(MAX_SMOOTHED_DELAY_MILLIS, delayMillis) - meanDelayMillis)
+                    / SMOOTHING_TICK_COUNT;
+        } else if (summarizeDelays().getMax() == NO_DELAY) {
+            meanDelayMillis = 0;
+        }
     }
 
     public CommitSummary summarizeTicks() {
-        LongSummaryStatistics delays =
-                ticks.stream().mapToLong(Tick::delayMillis).summaryStatistics();
-        long loadBytes = ticks.stream().mapToLong(Tick::loadBytes).sum();
-        long durationMillis = Duration.ofNanos(
-                        ticks.stream().mapToLong(Tick::durationNanos).sum())
-                .toMillis();
-        if (ticks.size() < WINDOW_TICK_COUNT || delays.getMax() < 0) {
+        LongSummaryStatistics delays = summarizeDelays();
+        if (ticks.size() < WINDOW_TICK_COUNT || delays.getMax() == NO_DELAY) {
             return CommitSummary.getDefaultInstance();
         }
+        long loadBytes = ticks.stream().anyMatch(Tick::committed)
+                ? ticks.stream().mapToLong(Tick::loadBytes).sum()
+                : 0;
+        Duration duration =
+                Duration.ofNanos(ticks.stream().mapToLong(Tick::durationNanos).sum());
         return CommitSummary.newBuilder()
                 .setSustainedDelayMillis(Math.max(0, delays.getMin()))
                 .setPeakDelayMillis(Math.max(1, delays.getMax()))
-                .setThroughputBytesPerSecond(
-                        ticks.stream().anyMatch(Tick::committed) ? loadBytes * 1000 / Math.max(1, durationMillis) : 0)
+                .setMeanDelayMillis(Math.round(meanDelayMillis))
+                .setThroughputBytesPerSecond(loadBytes * 1000 / Math.max(1, duration.toMillis()))
                 .build();
+    }
+
+    private LongSummaryStatistics summarizeDelays() {
+        return ticks.stream().mapToLong(Tick::delayMillis).summaryStatistics();
     }
 }

@@ -1,5 +1,7 @@
 package io.epochstore.server.host;
 
+import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
+
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Queues;
 import io.epochstore.core.api.Container;
@@ -58,6 +60,7 @@ public final class ContainerHost implements AutoCloseable {
             Queues.synchronizedQueue(EvictingQueue.create(MAX_TAKEOVER_REPORTS));
     private final List<Runnable> stateListeners = new CopyOnWriteArrayList<>();
 
+    private final HandoffPoller handoffPoller;
     private final DiscardedRoutes discardedRoutes = new DiscardedRoutes();
 
     /** Confined to the cluster agent's thread. */
@@ -83,6 +86,7 @@ public final class ContainerHost implements AutoCloseable {
         this.metrics = context.metrics();
         this.containerFactory = context.factory();
         this.context = context;
+        this.handoffPoller = new HandoffPoller(scheduler.getTickInput(), scheduler.newSerialExecutor());
         this.commitMeter = new CommitMeter(context.clock().nanoTime());
         this.containerCount = context.coordinator().getView().assignment().getContainersCount();
         this.appliedAssignment = context.coordinator().getView().assignment();
@@ -255,6 +259,7 @@ public final class ContainerHost implements AutoCloseable {
 
     private synchronized void stopOpening() {
         stopped = true;
+        hosted.keySet().forEach(containerId -> handoffPoller.setMoving(containerId, false));
         streamHosted().forEach(ContainerSupervisor::stopOpening);
     }
 
@@ -275,6 +280,11 @@ public final class ContainerHost implements AutoCloseable {
     private synchronized void applyEntry(int containerId, ContainerEntry entry) {
         boolean concerned = supervisors.containsKey(containerId)
                 || Role.of(entry, context.self()).mayOpen();
+        if (concerned) {
+            handoffPoller.setMoving(
+                    containerId,
+                    entry.getTarget() != NO_MEMBER && Role.of(entry, context.self()) != Role.NONE && !stopped);
+        }
         if (stopped ? hosted.containsKey(containerId) : concerned) {
             hosted.computeIfAbsent(containerId, _ -> new HostedEntry(getSupervisor(containerId), new ProgressMeter()))
                     .supervisor()

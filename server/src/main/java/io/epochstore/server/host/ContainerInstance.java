@@ -17,11 +17,14 @@ final class ContainerInstance {
     /** An appended byte crosses the network about this many times as often as a byte that is read. */
     private static final int READ_COST_DIVISOR = 4;
 
+    private static final int CATCH_UP_TICK_COUNT = 15;
+
     private final Container container;
     private final long restoreCount;
     private final RateMeter loadMeter;
     private final RateMeter appendMeter;
     private ContainerStatus.Load sampledLoad = new ContainerStatus.Load(0, 0, 0, 0);
+    private long tickCount;
 
     /** Starts from the previous owner's load, so that a container does not appear idle after a move. */
     ContainerInstance(Container container, long restoreCount, long initialLoadBytesPerSecond, Clock clock) {
@@ -61,16 +64,18 @@ final class ContainerInstance {
         return loadMeter.sampleRate(computeLoadBytes(status.load()));
     }
 
-    /** Returns what the container has done since the previous call, if it has committed or waits for {@code waitMillis}. Confined to one thread. */
+    /** Returns what the container has done since the previous tick, if it has committed or waits for {@code waitMillis}. Confined to one thread. */
     Optional<CommitMeter.Sample> sampleCommits(ContainerStatus status, long waitMillis) {
         ContainerStatus.Load previous = sampledLoad;
         sampledLoad = status.load();
+        tickCount++;
         boolean committed = sampledLoad.appendCount() > previous.appendCount();
         return committed || status.commitPending()
                 ? Optional.of(new CommitMeter.Sample(
                         Math.max(sampledLoad.latestCommitMillis(), waitMillis),
                         computeLoadBytes(sampledLoad) - computeLoadBytes(previous),
-                        committed))
+                        committed,
+                        tickCount <= CATCH_UP_TICK_COUNT))
                 : Optional.empty();
     }
 

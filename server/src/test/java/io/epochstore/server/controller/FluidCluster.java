@@ -32,6 +32,7 @@ final class FluidCluster {
     private static final double STEP_SECONDS = (double) ClusterAgent.TICK_INTERVAL.toMillis() / 1000;
     private static final double COMMIT_SECONDS = 0.12;
     private static final int TAKEOVER_STEPS = 7;
+    private static final int CATCH_UP_STEPS = 15;
 
     /** After this delay of its queue, the owner is fenced instead. */
     private static final double HANDOFF_TIMEOUT_SECONDS = 2;
@@ -45,6 +46,7 @@ final class FluidCluster {
     private double demandFactor;
     private long nowNanos;
     private int failoverCount;
+    private int handoffCount;
 
     private static final class Node {
         final CommitMeter meter = new CommitMeter(0);
@@ -53,6 +55,7 @@ final class FluidCluster {
         final Queue<Long> probeMillis = EvictingQueue.create(40);
 
         double capacity = FULL_CAPACITY;
+        double addedSecondsAtMeanLoad;
         PeerHealth health = PeerHealth.Missing.UNKNOWN;
     }
 
@@ -91,6 +94,15 @@ final class FluidCluster {
         nodes.get(member).capacity = bytesPerSecond;
     }
 
+    /** Delays the commits of {@code member} in proportion to its load, as a shortage of CPU time does. */
+    void setAddedDelay(long member, double secondsAtMeanLoad) {
+        nodes.get(member).addedSecondsAtMeanLoad = secondsAtMeanLoad;
+    }
+
+    int getHandoffCount() {
+        return handoffCount;
+    }
+
     void setDemandFactor(double factor) {
         demandFactor = factor;
     }
@@ -107,6 +119,7 @@ final class FluidCluster {
     void clearStatistics() {
         bytesByDelayMillis.clear();
         failoverCount = 0;
+        handoffCount = 0;
     }
 
     int getFailoverCount() {
@@ -164,13 +177,14 @@ final class FluidCluster {
         if (member != container.servingMember && member != container.openingMember) {
             double delaySeconds = computeQueueSeconds(container);
             failoverCount += entry.getTarget() == 0 ? 1 : 0;
+            handoffCount += entry.getTarget() == 0 ? 0 : 1;
             container.remainingSteps = entry.getTarget() == 0
                     ? TAKEOVER_STEPS
                     : (int) (Math.min(delaySeconds, HANDOFF_TIMEOUT_SECONDS) / STEP_SECONDS)
                             + (delaySeconds > HANDOFF_TIMEOUT_SECONDS ? TAKEOVER_STEPS : 1);
             container.servingMember = 0;
             container.openingMember = member;
-        } else if (container.openingMember != 0 && --container.remainingSteps <= 0) {
+        } else if (--container.remainingSteps <= 0 && container.openingMember != 0) {
             container.servingMember = container.openingMember;
             container.openingMember = 0;
             container.epoch = Math.max(container.epoch, entry.getEpoch()) + 1;
@@ -195,7 +209,8 @@ final class FluidCluster {
                 .mapToDouble(container -> demandFactor * container.demand)
                 .sum();
         double queueSeconds = (1 - servedFraction) * queuedBytes / Math.max(demand, node.capacity);
-        long nodeDelayMillis = Math.round(1000 * (COMMIT_SECONDS + queueSeconds));
+        double commitSeconds = COMMIT_SECONDS + node.addedSecondsAtMeanLoad * demand / MEAN_LOAD;
+        long nodeDelayMillis = Math.round(1000 * (commitSeconds + queueSeconds));
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder();
         List<CommitMeter.Sample> samples = new ArrayList<>();
         for (int containerId = 0; containerId < CONTAINER_COUNT; containerId++) {
@@ -204,12 +219,13 @@ final class FluidCluster {
                 continue;
             }
             double servedBytes = servedFraction * container.queuedBytes;
-            long delayMillis = Math.round(1000 * (COMMIT_SECONDS + computeQueueSeconds(container)));
+            long delayMillis = Math.round(1000 * (commitSeconds + computeQueueSeconds(container)));
             bytesByDelayMillis.merge(delayMillis / 20 * 20, servedBytes, Double::sum);
             container.queuedBytes -= servedBytes;
             container.load += (servedBytes / STEP_SECONDS - container.load) * STEP_SECONDS / 10;
             if (servedBytes > 0) {
-                samples.add(new CommitMeter.Sample(nodeDelayMillis, (long) servedBytes, true));
+                samples.add(new CommitMeter.Sample(
+                        nodeDelayMillis, (long) servedBytes, true, container.remainingSteps > -CATCH_UP_STEPS));
                 heartbeat.setMaxAppendLatencyMillis(Math.max(heartbeat.getMaxAppendLatencyMillis(), delayMillis));
             }
             heartbeat

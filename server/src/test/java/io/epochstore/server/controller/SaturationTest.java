@@ -49,6 +49,19 @@ class SaturationTest {
     }
 
     @Test
+    void membersWithSlowerCommitsHandOffPartOfTheirLoadOnce() {
+        List<Long> members = List.of(2L, 3L, 5L, 7L, 11L, 13L);
+        members.forEach(member -> cluster.setAddedDelay(member, 0.33));
+        cluster.runForSeconds(60);
+        assertThat(members).map(cluster::getRelativeLoad).allMatch(load -> load > 0.5 && load < 0.8);
+        assertThat(cluster.getFailoverCount()).isZero();
+        cluster.clearStatistics();
+
+        cluster.runForSeconds(300);
+        assertThat(cluster.getHandoffCount()).isLessThan(10);
+    }
+
+    @Test
     void limitOutlastsTheControllerAndEndsAfterTheFault() {
         cluster.setCapacity(3, SLOW_CAPACITY);
         cluster.runForSeconds(10);

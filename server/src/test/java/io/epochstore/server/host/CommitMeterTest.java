@@ -1,0 +1,57 @@
+package io.epochstore.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.protocol.v1.peer.CommitSummary;
+import io.epochstore.server.host.CommitMeter.Sample;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CommitMeterTest {
+    private static final Sample FAST = new Sample(100, 1_000, true, false);
+    private static final Sample SLOW = new Sample(900, 1_000, true, false);
+
+    private final CommitMeter meter = new CommitMeter(0);
+    private long nowNanos;
+
+    @Test
+    void delayIsSustainedOnlyIfMostContainersHaveItInEveryTick() {
+        assertThat(runTicks(7, FAST, FAST, SLOW).getPeakDelayMillis()).isEqualTo(100);
+        assertThat(runTicks(6, FAST, SLOW, SLOW).getSustainedDelayMillis()).isEqualTo(100);
+
+        CommitSummary summary = runTicks(1, FAST, SLOW, SLOW);
+        assertThat(summary.getSustainedDelayMillis()).isEqualTo(900);
+        assertThat(summary.getThroughputBytesPerSecond()).isEqualTo(15_000);
+    }
+
+    @Test
+    void backlogOfNewContainersCountsOnlyAsThroughput() {
+        var opened = new Sample(900, 1_000, true, true);
+        CommitSummary summary = runTicks(7, FAST, opened, opened);
+
+        assertThat(summary.getPeakDelayMillis()).isEqualTo(100);
+        assertThat(summary.getThroughputBytesPerSecond()).isEqualTo(15_000);
+    }
+
+    @Test
+    void readsWithoutCommitAreNoThroughput() {
+        assertThat(runTicks(7, new Sample(900, 1_000, false, false)).getThroughputBytesPerSecond())
+                .isZero();
+    }
+
+    @Test
+    void idleNodeForgetsItsDelay() {
+        assertThat(runTicks(100, SLOW).getMeanDelayMillis()).isGreaterThan(800);
+        assertThat(runTicks(7)).isEqualTo(CommitSummary.getDefaultInstance());
+        assertThat(runTicks(7, FAST).getMeanDelayMillis()).isLessThanOrEqualTo(100);
+    }
+
+    private CommitSummary runTicks(int tickCount, Sample... samples) {
+        for (int tick = 0; tick < tickCount; tick++) {
+            nowNanos += Duration.ofMillis(200).toNanos();
+            meter.recordTick(List.of(samples), nowNanos);
+        }
+        return meter.summarizeTicks();
+    }
+}
