@@ -341,11 +341,18 @@ public final class BucketEditor {
                     });
             boolean isRelocated =
                     !isUnlisted && !addedOwnership.listUnrelocated(base).contains(index);
-            checkArgument(
-                    !isRelocated || entry.uri().equals(uri) || isUnaccepted(),
-                    "nodes may be using bucket %s at %s; it can move only with a copy of the whole store",
-                    index,
-                    entry.uri());
+            if (isRelocated && !entry.uri().equals(uri) && !isUnaccepted()) {
+                checkArgument(
+                        takeOver
+                                && !isUsable(base, index)
+                                && addedOwnership.readOwner(target).hasRecordedOrigin()
+                                && tryAcquireStore(),
+                        "nodes may be using bucket %s at %s. A copy of it needs a copy of the whole store. If only its endpoint has"
+                                + " changed, and the previous one is gone, stop all nodes and pass --take-over",
+                        index,
+                        entry.uri());
+                markAsRestored(entry, target, storeId);
+            }
             boolean isRecorded = isRelocated && entry.uri().equals(uri);
             // Without an owner record, a bucket belongs to the store that added it.
             boolean hasAddedBucket = isRecorded
@@ -374,6 +381,21 @@ public final class BucketEditor {
                                 unsafeAccepted));
             }
         });
+    }
+
+    /** An outdated disk snapshot looks like the original at a new endpoint, so nodes must treat {@code bucket} like a restored one. */
+    private void markAsRestored(AddedBucket entry, ObjectStore bucket, UUID storeId) {
+        BucketOwner owner;
+        do {
+            owner = addedOwnership.readOwner(bucket);
+            if (!owner.belongsTo(storeId)) {
+                throw AddedBucketOwnership.newForeignBucketError(bucket.getUri());
+            }
+        } while (!owner.tryRecordAsRestored(storeId));
+        checkArgument(
+                addedOwnership.isRestored(entry, bucket),
+                "%s sends no Last-Modified times, so nodes could not tell that it has moved",
+                bucket.getUri());
     }
 
     /**

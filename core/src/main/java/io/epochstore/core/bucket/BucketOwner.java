@@ -9,6 +9,7 @@ import io.epochstore.core.format.layout.Rereader;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -49,18 +50,38 @@ record BucketOwner(OriginCheck check, OwnerRecords records, int latestNumber, Op
      * @param knownUris the URIs that reach this bucket, other than the one in use
      */
     boolean tryRecord(UUID storeId, Lineage lineage, List<String> knownUris) {
+        return tryRecord(storeId, lineage, knownUris, check::readOrigin);
+    }
+
+    /** Like {@link #tryRecord}, but makes the bucket count as restored: the record has a creation time that no object has. */
+    boolean tryRecordAsRestored(UUID storeId) {
+        return tryRecord(storeId, Lineage.ORIGINAL, List.of(), this::getUnverifiedOrigin);
+    }
+
+    /** Returns whether the bucket is the one that its record describes, or a disk snapshot of it. */
+    boolean hasRecordedOrigin() {
+        return latest.map(OwnerRecord::origin)
+                .filter(origin -> origin.equals(getUnverifiedOrigin()) || check.hasOrigin(origin))
+                .isPresent();
+    }
+
+    private Origin getUnverifiedOrigin() {
+        return new Origin(check.bucket().getName(), List.of(0L));
+    }
+
+    private boolean tryRecord(UUID storeId, Lineage lineage, List<String> knownUris, Supplier<Origin> readOrigin) {
         List<String> allUris = Stream.concat(
                         knownUris.stream(), Stream.of(check.bucket().getUri()))
                 .distinct()
                 .toList();
         List<String> uris = allUris.subList(Math.max(0, allUris.size() - MAX_URI_COUNT), allUris.size());
-        records.createIfAbsent(latestNumber + 1, new OwnerRecord(storeId, lineage, check.readOrigin(), uris));
+        records.createIfAbsent(latestNumber + 1, new OwnerRecord(storeId, lineage, readOrigin.get(), uris));
         OwnerRecord stored = readRecord(check, records, latestNumber + 1);
         if (!stored.equals(new OwnerRecord(storeId, lineage, stored.origin(), uris))) {
             return false;
         }
         // The second record outlasts the loss of the first, and has the creation time of record 1.
-        Origin origin = check.readOrigin();
+        Origin origin = readOrigin.get();
         records.createIfAbsent(latestNumber + 2, new OwnerRecord(storeId, lineage, origin, uris));
         return true;
     }

@@ -3,14 +3,12 @@ package io.epochstore.core.bucket;
 import static io.epochstore.core.bucket.BucketFixture.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.BucketRecords;
 import io.epochstore.core.format.layout.EnsembleRecord;
 import io.epochstore.core.format.layout.EnsembleRecords;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.simulator.StoreFault;
 import io.netty.buffer.Unpooled;
@@ -213,11 +211,15 @@ class BucketEditorTest {
             assertThatThrownBy(() -> fixture.editor.relocateBucket(1, "added@copy", true, () -> {}))
                     .hasMessageContaining("may be using");
 
-            Throwable refusal = catchThrowable(() -> fixture.editor.relocateBucket(1, "added@new", true, () -> {}));
+            fixture.editor.relocateBucket(1, "added@new", true, () -> {});
+            fixture.editor.relocateBucket(1, "added@new", true, () -> {});
 
-            KnownBug.expectFailure(
-                    "bug-added-bucket-endpoint-change",
-                    () -> assertThat(refusal).isNull());
+            MonitoredBuckets node = fixture.startNode();
+            assertThat(node.getRecord().findAddedBucket(1).orElseThrow().uri()).isEqualTo("added@new");
+            // It may be an outdated snapshot.
+            assertThat(node.findRestores().restored()).containsExactly(1);
+            node.acceptRestoredBucket(1);
+            assertThat(node.findRestores().restored()).isEmpty();
         });
     }
 

@@ -78,7 +78,8 @@ class ProtectionFixtureTest {
 
     private static void changeSegments(TestCluster cluster, Container container, String prefix) {
         HoldTest.setRules(cluster, container, createHold(prefix), createDefaults(prefix));
-        long truncatedId = createWithText(cluster, container, prefix + "truncated").segmentId();
+        long truncatedId =
+                createWithText(cluster, container, prefix + "truncated").segmentId();
         cluster.await(container.truncateSegment(truncatedId, 2));
         cluster.await(container.setRetention(truncatedId, SIZE_LIMIT));
         cluster.await(container.deleteSegment(
@@ -120,7 +121,9 @@ class ProtectionFixtureTest {
                             RemovalStore.Recoverable::name,
                             segment -> segment.removals().getLast().endOffset())
                     .containsExactly(
-                            tuple(prefix + "truncated", 2L), tuple(prefix + "deleted", 4L), tuple(prefix + "empty", 0L));
+                            tuple(prefix + "truncated", 2L),
+                            tuple(prefix + "deleted", 4L),
+                            tuple(prefix + "empty", 0L));
             for (RemovalStore.Recoverable segment : segments.subList(0, 2)) {
                 assertThat(UndoTest.readRecoverable(cluster, container, segment.segmentId(), 0))
                         .isEqualTo("text");
