@@ -21,8 +21,8 @@ final class PolledSocket extends ChannelInboundHandlerAdapter {
     private static final ChannelOption<Integer> SO_RCVLOWAT =
             new IntegerUnixChannelOption("SO_RCVLOWAT", SOL_SOCKET, 18);
 
-    /** Input of this size is worth a wake-up. The kernel grows the receive buffer to hold it. */
-    private static final int WAKE_UP_BYTES = 2 << 20;
+    /** A cycle's input at 50 MB/s. The kernel grows the receive buffer to hold it, or lowers it to half of {@code tcp_rmem}. */
+    private static final int WAKE_UP_BYTES = 8 << 20;
 
     /** A peer that keeps the socket full must not occupy the loop. Its remaining input causes a wake-up. */
     private static final int MAX_READS_PER_POLL = 16;

@@ -63,7 +63,7 @@ public final class CuratorSession implements ZooKeeperSession {
                         .build(),
                 security.isAuthenticated(),
                 () -> servers.findServer()
-                        .map(server -> new TransactionConnection(server, security, eventLoops.next())));
+                        .map(server -> new TransactionConnection(server, security, eventLoops.getFirstLoop())));
     }
 
     private CuratorSession(

@@ -1,5 +1,8 @@
 package io.epochstore.server.rpc;
 
+import java.util.concurrent.TimeUnit;
+import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.core.api.Container;
@@ -54,6 +57,8 @@ import java.util.function.Supplier;
 
 /** The operator API. Status calls answer from memory. Thread-safe. */
 public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
+    private static final OperatingSystemMXBean OPERATING_SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
     private final String clusterId;
     private final String statusUrl;
     private final HostContext context;
@@ -149,11 +154,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 .setNodeId(context.self().getNodeId())
                 .setVersion(Release.VERSION)
                 .setFormatVersion(context.self().getFormatVersion())
-                .setCpuTimeMillis(ProcessHandle.current()
-                        .info()
-                        .totalCpuDuration()
-                        .orElse(Duration.ZERO)
-                        .toMillis())
+                .setCpuTimeMillis(TimeUnit.NANOSECONDS.toMillis(Math.max(0, OPERATING_SYSTEM.getProcessCpuTime())))
                 .setClockMillis(Duration.ofNanos(context.clock().nanoTime()).toMillis())
                 .setProcessorCount(Runtime.getRuntime().availableProcessors())
                 .setStatusUrl(statusUrl)
