@@ -14,7 +14,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -75,8 +74,11 @@ final class TransactionConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel newChannel) {
-                        security.createTlsEngine(server)
-                                .ifPresent(engine -> newChannel.pipeline().addLast(new SslHandler(engine)));
+                        security.findTlsContext()
+                                .ifPresent(tls -> newChannel
+                                        .pipeline()
+                                        .addLast(tls.newHandler(
+                                                newChannel.alloc(), server.getHostString(), server.getPort())));
                         newChannel
                                 .pipeline()
                                 .addLast(

@@ -1,10 +1,8 @@
 package io.epochstore.server.rpc;
 
-import java.util.concurrent.TimeUnit;
-import java.lang.management.ManagementFactory;
-import com.sun.management.OperatingSystemMXBean;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.MemoryBudget;
@@ -50,14 +48,17 @@ import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.storehealth.StoreMonitor;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The operator API. Status calls answer from memory. Thread-safe. */
 public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
-    private static final OperatingSystemMXBean OPERATING_SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private static final OperatingSystemMXBean OPERATING_SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
     private final String clusterId;
     private final String statusUrl;

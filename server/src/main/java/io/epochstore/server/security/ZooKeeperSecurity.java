@@ -4,14 +4,17 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
-import java.net.InetSocketAddress;
+import com.google.common.base.Suppliers;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLException;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.api.ACLProvider;
 import org.apache.curator.utils.ZKPaths;
@@ -29,6 +32,7 @@ public final class ZooKeeperSecurity {
 
     private final @Nullable TlsIdentity identity;
     private final @Nullable String digestCredentials;
+    private final Supplier<Optional<SslContext>> tlsContext = Suppliers.memoize(this::createTlsContext);
 
     /**
      * Creates the settings of a session.
@@ -49,17 +53,24 @@ public final class ZooKeeperSecurity {
         return Optional.ofNullable(digestCredentials).map(credentials -> credentials.getBytes(UTF_8));
     }
 
-    /** Returns the client's side of a TLS connection that verifies the host name of {@code server}, or empty for plaintext. */
-    public Optional<SSLEngine> createTlsEngine(InetSocketAddress server) {
+    /** Returns a client's TLS context that verifies host names, or empty for plaintext. Its native engine costs less than the JDK's. */
+    public Optional<SslContext> findTlsContext() {
+        return tlsContext.get();
+    }
+
+    private Optional<SslContext> createTlsContext() {
         if (identity == null) {
             return Optional.empty();
         }
-        SSLEngine engine = identity.getContext().createSSLEngine(server.getHostString(), server.getPort());
-        engine.setUseClientMode(true);
-        SSLParameters parameters = engine.getSSLParameters();
-        parameters.setEndpointIdentificationAlgorithm("HTTPS");
-        engine.setSSLParameters(parameters);
-        return Optional.of(engine);
+        try {
+            return Optional.of(SslContextBuilder.forClient()
+                    .keyManager(identity.getKeys())
+                    .trustManager(identity.getAuthorities())
+                    .endpointIdentificationAlgorithm("HTTPS")
+                    .build());
+        } catch (SSLException failure) {
+            throw new UncheckedIOException("cannot initialize TLS for ZooKeeper", failure);
+        }
     }
 
     public boolean isAuthenticated() {
