@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class EvictingBudget {
     private final double progressFraction;
     private final LongSupplier nanoClock;
     private final LogRateLimiter logLimiter;
+    private final AtomicLong unevictableBytes = new AtomicLong();
     private final LongAdder evictionCount = new LongAdder();
     private final LongAdder refusalCount = new LongAdder();
 
@@ -62,13 +64,24 @@ public final class EvictingBudget {
         return new Account(tenant, urgency, evictor);
     }
 
-    /** Charges memory that no eviction can free. It evicts nothing either, and leaves room for large accounts. */
+    /**
+     * Charges memory that no eviction can free. It evicts nothing either, and leaves room for large accounts. Up to the size of the
+     * reserve, only the tenant's share limits it, since idle accounts can keep the budget full indefinitely.
+     */
     synchronized boolean tryChargeUnevictable(String tenant, long bytes) {
-        return memory.getUsedBytes() + bytes <= memory.getCapacityBytes() * 4 / 5
-                && memory.tryAcquire(tenant, bytes, Urgency.SPECULATIVE);
+        long capacityBytes = memory.getCapacityBytes();
+        boolean charged = unevictableBytes.get() + bytes <= capacityBytes / RESERVE_DIVISOR
+                ? memory.tryAcquire(tenant, bytes, Urgency.BULK)
+                : memory.getUsedBytes() + bytes <= capacityBytes * 4 / 5
+                        && memory.tryAcquire(tenant, bytes, Urgency.SPECULATIVE);
+        if (charged) {
+            unevictableBytes.addAndGet(bytes);
+        }
+        return charged;
     }
 
     void releaseUnevictable(String tenant, long bytes) {
+        unevictableBytes.addAndGet(-bytes);
         memory.release(tenant, bytes);
     }
 

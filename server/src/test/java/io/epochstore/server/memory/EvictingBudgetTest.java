@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large accounts can use 7,168 of the 8,192 bytes, and an account of up to 32 bytes is small. */
 class EvictingBudgetTest {
@@ -136,6 +138,30 @@ class EvictingBudgetTest {
         assertThat(backlogged.tryChargeSpare(461)).isTrue();
         assertThat(backlogged.tryChargeSpare(1)).isFalse();
         assertThat(evictedNames).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {32, 1000})
+    void idleAccountsOfOneTenantDoNotExcludeTheUnevictableChargesOfAnother(int accountBytes) {
+        while (openAccount("heavy", 0).tryCharge(accountBytes)) {}
+        assertThat(memory.getUsedBytes()).isGreaterThan(8192 * 4 / 5);
+        while (budget.tryChargeUnevictable("heavy", 8)) {}
+
+        assertThat(budget.tryChargeUnevictable("light", 8)).isTrue();
+        assertThat(evictedNames).isEmpty();
+    }
+
+    @Test
+    void unevictableChargesLeaveRoomForLargeAccounts() {
+        int tenantCount = 0;
+        while (budget.tryChargeUnevictable("tenant " + tenantCount, 8)) {
+            tenantCount++;
+        }
+        assertThat(memory.getUsedBytes()).isBetween(8192L * 3 / 4, 8192L * 4 / 5);
+
+        IntStream.range(0, tenantCount).forEach(index -> budget.releaseUnevictable("tenant " + index, 8));
+        openAccount("large", 7000);
+        assertThat(budget.tryChargeUnevictable("light", 8)).isTrue();
     }
 
     @Test
