@@ -1,5 +1,6 @@
 package io.epochstore.kafka.api;
 
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.kafka.group.GroupRegistry;
 import io.epochstore.kafka.group.TopicImageCache;
 import io.epochstore.kafka.partition.Partition;
@@ -36,6 +37,7 @@ public record BrokerContext(
         TopicCatalog catalog,
         TopicCache topics,
         LocalContainers containers,
+        MemoryBudget appendBudget,
         Partitions partitions,
         PartitionEnds partitionEnds,
         GroupRegistry groups,

@@ -1,5 +1,7 @@
 package io.epochstore.kafka.api;
 
+import io.grpc.Deadline;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.kafka.batch.BatchValidator;
 import io.epochstore.kafka.batch.BatchView;
 import io.epochstore.kafka.partition.AppendReceipt;
@@ -34,6 +36,9 @@ record ProduceHandler(BrokerContext context) {
     /** The futures and the queue entry of one batch. */
     private static final int BATCH_STATE_BYTES = 1024;
 
+    /** A batch that has waited this long for the append budget is submitted anyway. It is below the timeout that the documentation suggests to clients. */
+    private static final Duration MAX_BUDGET_WAIT = Duration.ofSeconds(2);
+
     CompletableFuture<Optional<ApiMessage>> handleRequest(Request request) {
         ProduceRequestData body = request.parseBody(ProduceRequestData::new);
         request.chargeHeap(body.topicData().stream()
@@ -48,6 +53,7 @@ record ProduceHandler(BrokerContext context) {
                         body.topicData(),
                         TopicProduceData::name,
                         topic -> topic.partitionData().stream().mapToInt(PartitionProduceData::index)));
+        Deadline budgetDeadline = BrokerContext.createDeadline(MAX_BUDGET_WAIT);
         var response = new ProduceResponseData();
         List<CompletableFuture<AppendReceipt>> appends = new ArrayList<>();
         List<CompletableFuture<?>> answers = new ArrayList<>();
@@ -57,6 +63,7 @@ record ProduceHandler(BrokerContext context) {
             for (PartitionProduceData partition : topic.partitionData()) {
                 PartitionProduceResponse answer = new PartitionProduceResponse().setIndex(partition.index());
                 topicResponse.partitionResponses().add(answer);
+                awaitAppendBudget(request, budgetDeadline);
                 appends.add(startAppend(request, body, resolver, topic.name(), partition));
                 answers.add(appends.getLast()
                         .handle((receipt, failure) -> failure == null
@@ -80,6 +87,23 @@ record ProduceHandler(BrokerContext context) {
             }
             return Optional.empty();
         });
+    }
+
+    /**
+     * Connections resume reading together, so their requests can overdraw the budget until batches are refused. That costs a producer all its requests in
+     * flight and a backoff, which is far more than this wait. A light tenant may use the overdraft.
+     */
+    private void awaitAppendBudget(Request request, Deadline deadline) {
+        MemoryBudget budget = context.appendBudget();
+        if (budget.getFreeBytes() < 0 && !budget.isLight(request.getSession().getTenant())) {
+            CompletableFuture<Void> availability = budget.whenAvailable();
+            var _ = context.environment()
+                    .scheduler()
+                    .awaitCompletion(
+                            CompletableFuture.anyOf(availability, request.getAbortion()),
+                            Duration.ofNanos(Math.max(0, deadline.timeRemaining(TimeUnit.NANOSECONDS))));
+            availability.cancel(false);
+        }
     }
 
     private CompletableFuture<AppendReceipt> startAppend(
