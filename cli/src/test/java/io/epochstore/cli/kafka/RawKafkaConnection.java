@@ -1,5 +1,6 @@
 package io.epochstore.cli.kafka;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
@@ -150,6 +151,10 @@ final class RawKafkaConnection implements AutoCloseable {
                 .putInt(bytes.remaining())
                 .put(bytes)
                 .array();
+    }
+
+    void setReadTimeout(Duration timeout) throws IOException {
+        socket.setSoTimeout(Math.toIntExact(timeout.toMillis()));
     }
 
     void sendBytes(byte[] bytes) throws IOException {

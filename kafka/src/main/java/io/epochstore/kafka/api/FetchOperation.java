@@ -1,5 +1,6 @@
 package io.epochstore.kafka.api;
 
+import org.apache.kafka.common.errors.KafkaStorageException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -67,6 +68,9 @@ final class FetchOperation {
 
         @Nullable
         CompletableFuture<Partition.State> load;
+
+        @Nullable
+        KafkaStorageException memoryRefusal;
 
         /** Whether the pending load of the state is linearizable. */
         boolean confirming;
@@ -276,10 +280,21 @@ final class FetchOperation {
                 item.nextPosition = OptionalLong.of(batches.endPosition());
                 return item.answer.setRecords(MemoryRecords.readableRecords(
                         batches.bytes().nioBuffer().slice()));
+            } catch (KafkaStorageException refusal) {
+                item.memoryRefusal = refusal;
+                return item.answer;
             } catch (RuntimeException failure) {
                 return setError(item.topicName, item.answer, failure);
             }
         });
+        // A smaller response is progress, and the consumer's next request starts with the omitted partitions.
+        if (selected.stream().allMatch(item -> item.getResponseBytes() == 0)) {
+            for (Item item : selected) {
+                if (item.memoryRefusal != null) {
+                    setError(item.topicName, item.answer, item.memoryRefusal);
+                }
+            }
+        }
     }
 
     /** A consumer moves the partitions that have returned records to the end of its next request. */

@@ -1,5 +1,6 @@
 package io.epochstore.kafka.api;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNullElse;
 
 import io.epochstore.kafka.group.Group;
@@ -52,6 +53,9 @@ record MembershipHandler(BrokerContext context, Request request, GroupAccess acc
         if (request.getVersion() == 0) {
             body.setRebalanceTimeoutMs(body.sessionTimeoutMs());
         }
+        // The state machine counts a protocol's supporters, and throws if a member names it twice.
+        Set<String> protocolNames = new HashSet<>();
+        body.protocols().removeIf(protocol -> !protocolNames.add(protocol.name()));
         MemberContext member = access.createMemberContext();
         return access.answerRequest(
                 () -> {

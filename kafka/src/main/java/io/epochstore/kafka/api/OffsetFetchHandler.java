@@ -80,11 +80,13 @@ record OffsetFetchHandler(BrokerContext context, Request request, GroupAccess ac
         requireNonNullElse(query.topics(), List.<OffsetFetchRequestTopics>of())
                 .forEach(topic -> topic.partitionIndexes()
                         .forEach(index -> partitions.add(new TopicPartition(topic.name(), index))));
+        // The state machine throws for an epoch without a member id, which would unload the group.
+        String memberId = query.memberEpoch() < 0 ? query.memberId() : requireNonNullElse(query.memberId(), "");
         List<CommittedOffset> stored = access.await(access.submitOperation(
                 query.groupId(),
                 group -> group.executeQuery(shard -> {
                     // This only validates the member's epoch.
-                    var _ = shard.fetchOffsets(query.duplicate().setTopics(List.of()), SnapshotRegistry.LATEST_EPOCH);
+                    var _ = shard.fetchOffsets(query.duplicate().setTopics(List.of()).setMemberId(memberId), SnapshotRegistry.LATEST_EPOCH);
                     return query.topics() == null
                             ? group.listOffsets()
                             : partitions.stream()
