@@ -115,6 +115,8 @@ class KafkaRestoreTest {
             StoreUri store = StoreUri.parse(cluster.processes().getStoreUri());
             String repository = "--repository=" + store.appendPrefix("backups/");
             runCommand("backup", "create", repository, "--store=" + store, server);
+            clients.produceRecords(partitions, 2);
+            clients.commitOffset("ahead", partitions.getLast(), 5);
 
             try (Admin admin = clients.createAdmin()) {
                 admin.deleteTopics(List.of(topic)).all().get();
@@ -147,6 +149,7 @@ class KafkaRestoreTest {
                         .containsExactlyInAnyOrder(0L, 1L, 2L, 3L, 0L, 1L, 2L, 3L);
             }
             assertThat(clients.readCommittedOffsets("group")).isEqualTo(Map.of(partitions.getLast(), 2L));
+            assertThat(clients.readCommittedOffsets("ahead")).isEqualTo(Map.of(partitions.getLast(), 3L));
 
             TopicPartition written = clients.createTopic("sparse", 2, Map.of()).getFirst();
             clients.produceRecords(List.of(written), 1);

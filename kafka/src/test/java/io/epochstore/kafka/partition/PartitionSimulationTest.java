@@ -1,5 +1,9 @@
 package io.epochstore.kafka.partition;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -90,6 +94,33 @@ class PartitionSimulationTest {
             assertThatThrownBy(() -> run.scheduler.await(run.sendToOwner(1)))
                     .isInstanceOf(UnprovedSequenceException.class);
             assertThat(run.scheduler.await(run.sendToOwner(0)).baseOffset()).isZero();
+        });
+    }
+
+    /** A PUT takes over 30 ms, and the node's cycle 160 ms. A client that has exceeded five requests is not blocked by them. */
+    @ParameterizedTest
+    @CsvSource({"5, 5, 30, 110", "4, 4, 150, 170", "8, 5, 150, 170"})
+    void onlyAFullWindowCommitsBeforeTheTick(int firstRequestCount, int requestCount, int minMillis, int maxMillis) {
+        runOnOneOwner(run -> {
+            run.store.setFaultInjector(_ -> new StoreFault.Delay(Duration.ofMillis(30)));
+            var window = new ProduceWindow();
+            var batchIndex = new AtomicInteger();
+            IntConsumer sendRequests = count -> IntStream.range(0, count)
+                    .mapToObj(_ -> {
+                        window.addBatch(run.partitions.getLast());
+                        CompletableFuture<AppendReceipt> result = run.sendToOwner(batchIndex.getAndIncrement());
+                        window.addRequest(result);
+                        return result;
+                    })
+                    .toList()
+                    .forEach(run.scheduler::await);
+            IntStream.range(0, 20).forEach(_ -> sendRequests.accept(firstRequestCount));
+            long startNanos = run.environment.clock().nanoTime();
+
+            IntStream.range(0, 20).forEach(_ -> sendRequests.accept(requestCount));
+
+            assertThat(Duration.ofNanos(run.environment.clock().nanoTime() - startNanos).dividedBy(20))
+                    .isBetween(Duration.ofMillis(minMillis), Duration.ofMillis(maxMillis));
         });
     }
 
