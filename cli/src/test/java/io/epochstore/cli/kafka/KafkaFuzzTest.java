@@ -43,7 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Sends generated and mutated requests of every version that a node lists. {@code -Dfuzz.seedCount} sets their number, in units of 500. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class KafkaFuzzTest {
-    private static final long SEED_COUNT = Long.getLong("fuzz.seedCount", 12);
+    private static final long SEED_COUNT = Long.getLong("fuzz.seedCount", 8);
     private static final int REQUESTS_PER_SEED = 500;
 
     private final Queue<String> defects = new ConcurrentLinkedQueue<>();

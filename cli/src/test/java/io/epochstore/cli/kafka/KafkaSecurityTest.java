@@ -1,5 +1,8 @@
 package io.epochstore.cli.kafka;
 
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Random;
 import static io.epochstore.cli.kafka.KafkaClients.createRecord;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -61,6 +64,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Kafka clients on nodes that require TLS and authentication. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class KafkaSecurityTest {
+    private static final int MAX_CONNECTIONS = 64;
     private static final String TOKEN = UUID.randomUUID().toString();
 
     private static ClusterCredentials credentials;
@@ -74,9 +78,10 @@ class KafkaSecurityTest {
         credentials = new ClusterCredentials(directory, 2);
         Files.writeString(
                 credentials.getNodeConfigFile(), """
+                max-connections: %d
                 token-digest: [reader %s]
                 grant: [admin admin, gateway write, operator admin kafka/, writer write kafka/trucks, reader read kafka/trucks, reader read kafka/@reports-]
-                """.formatted(Hashing.sha256().hashString(TOKEN, UTF_8)));
+                """.formatted(MAX_CONNECTIONS, Hashing.sha256().hashString(TOKEN, UTF_8)));
         cluster = LocalCluster.start(ClusterSpec.of(directory, new StoreSpec.Emulated("none", false), 2, 4)
                 .withCredentials(Optional.of(credentials)));
         operator = createCertificateClients("operator");
@@ -287,14 +292,7 @@ class KafkaSecurityTest {
     @ValueSource(booleans = {false, true})
     void requestWithoutCredentialsEndsItsConnection(boolean usesTls) throws Exception {
         HostAndPort address = HostAndPort.fromString(cluster.getNodeAddresses().getFirst());
-        SSLContext tls = SSLContext.getInstance("TLS");
-        tls.init(
-                null,
-                TlsIdentity.load(credentials.issueIdentity("unused"), credentials.getAuthorityFile())
-                        .getAuthorities()
-                        .getTrustManagers(),
-                null);
-        SocketFactory sockets = usesTls ? tls.getSocketFactory() : SocketFactory.getDefault();
+        SocketFactory sockets = usesTls ? createAnonymousSockets() : SocketFactory.getDefault();
         try (var connection = new RawKafkaConnection(sockets.createSocket(address.getHost(), address.getPort()))) {
             connection.sendProduce(secret, RawKafkaConnection.createBatch(1, 0, 0, "value"));
             assertThat(connection.isClosedByPeer()).isTrue();
@@ -302,6 +300,63 @@ class KafkaSecurityTest {
         try (var consumer = operator.createConsumer(List.of(secret), Map.of())) {
             assertThat(consumer.endOffsets(List.of(secret))).containsValue(0L);
         }
+    }
+
+    @Test
+    void mutatedSaslMessageNeverAuthenticates() throws Exception {
+        SocketFactory sockets = createAnonymousSockets();
+        byte[] valid = ("\0reader\0" + TOKEN).getBytes(UTF_8);
+        var random = new Random(1);
+        for (int round = 0; round < 60; round++) {
+            byte[] message = Arrays.copyOf(valid, round % 3 == 1 ? random.nextInt(1, 2 * valid.length) : valid.length);
+            if (round % 3 == 2) {
+                message[random.nextInt(message.length)] = (byte) (random.nextBoolean() ? 0 : random.nextInt());
+            }
+            try (var connection = RawKafkaConnection.connect(cluster.getNodeAddresses().getFirst(), sockets)) {
+                boolean isValid = Arrays.equals(message, valid);
+                assertThat(connection.authenticate(message))
+                        .as("result in round %d", round)
+                        .isEqualTo(isValid ? Errors.NONE : Errors.SASL_AUTHENTICATION_FAILED);
+                assertThat(isValid || connection.isClosedByPeer()).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void connectionsBeyondTheLimitAreClosedAndAuthenticatedOnesStay() throws Exception {
+        SocketFactory sockets = createAnonymousSockets();
+        List<RawKafkaConnection> connections = new ArrayList<>();
+        try {
+            assertThatThrownBy(() -> {
+                        while (connections.size() <= MAX_CONNECTIONS) {
+                            connections.add(RawKafkaConnection.connect(cluster.getNodeAddresses().getFirst(), sockets));
+                            assertThat(connections.getLast().authenticate(("\0reader\0" + TOKEN).getBytes(UTF_8)))
+                                    .isEqualTo(Errors.NONE);
+                        }
+                    })
+                    .isInstanceOf(IOException.class);
+
+            assertThat(connections).hasSizeGreaterThan(MAX_CONNECTIONS / 2);
+            assertThat(connections.getFirst().commitOffset("denied", granted, 0))
+                    .isEqualTo(Errors.GROUP_AUTHORIZATION_FAILED);
+        } finally {
+            for (RawKafkaConnection connection : connections) {
+                connection.close();
+            }
+        }
+        // This client retries until the node has noticed the closed connections.
+        operator.createTopic("afterwards", 4, Map.of());
+    }
+
+    private static SocketFactory createAnonymousSockets() throws Exception {
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(
+                null,
+                TlsIdentity.load(credentials.issueIdentity("unused"), credentials.getAuthorityFile())
+                        .getAuthorities()
+                        .getTrustManagers(),
+                null);
+        return tls.getSocketFactory();
     }
 
     private static SSLContext createTlsContext(String principal) throws Exception {

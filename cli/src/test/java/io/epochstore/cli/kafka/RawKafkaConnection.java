@@ -1,5 +1,8 @@
 package io.epochstore.cli.kafka;
 
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -109,6 +112,16 @@ final class RawKafkaConnection implements AutoCloseable {
         return answer.errorCode() == 0
                 ? Long.toString(answer.baseOffset())
                 : Errors.forCode(answer.errorCode()).name();
+    }
+
+    /** Sends {@code message} in an exchange of SASL PLAIN. */
+    Errors authenticate(byte[] message) throws IOException {
+        short version = 1;
+        sendBytes(encodeRequest(new SaslHandshakeRequestData().setMechanism("PLAIN"), version));
+        var _ = receiveResponse(ApiKeys.SASL_HANDSHAKE, version);
+        sendBytes(encodeRequest(new SaslAuthenticateRequestData().setAuthBytes(message), version));
+        return Errors.forCode(
+                new SaslAuthenticateResponseData(receiveResponse(ApiKeys.SASL_AUTHENTICATE, version), version).errorCode());
     }
 
     /** Commits without being a member. */

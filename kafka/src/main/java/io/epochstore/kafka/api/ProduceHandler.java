@@ -1,5 +1,6 @@
 package io.epochstore.kafka.api;
 
+import io.epochstore.server.memory.EvictingBudget;
 import io.grpc.Deadline;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.kafka.batch.BatchValidator;
@@ -38,6 +39,9 @@ record ProduceHandler(BrokerContext context) {
 
     /** A batch that has waited this long for the append budget is submitted anyway. It is below the timeout that the documentation suggests to clients. */
     private static final Duration MAX_BUDGET_WAIT = Duration.ofSeconds(2);
+
+    /** The client has not caused that wait, so its frames report progress this often, well within their budget's stall timeout. */
+    private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
 
     CompletableFuture<Optional<ApiMessage>> handleRequest(Request request) {
         ProduceRequestData body = request.parseBody(ProduceRequestData::new);
@@ -97,11 +101,11 @@ record ProduceHandler(BrokerContext context) {
         MemoryBudget budget = context.appendBudget();
         if (budget.getFreeBytes() < 0 && !budget.isLight(request.getSession().getTenant())) {
             CompletableFuture<Void> availability = budget.whenAvailable();
-            var _ = context.environment()
-                    .scheduler()
-                    .awaitCompletion(
-                            CompletableFuture.anyOf(availability, request.getAbortion()),
-                            Duration.ofNanos(Math.max(0, deadline.timeRemaining(TimeUnit.NANOSECONDS))));
+            CompletableFuture<?> end = CompletableFuture.anyOf(availability, request.getAbortion());
+            EvictingBudget.Account frames = request.getSession().requests().account();
+            while (!deadline.isExpired() && !context.environment().scheduler().awaitCompletion(end, PROGRESS_INTERVAL)) {
+                frames.recordTransfer(frames.getChargedBytes());
+            }
             availability.cancel(false);
         }
     }

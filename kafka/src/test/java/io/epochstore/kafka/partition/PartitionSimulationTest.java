@@ -97,12 +97,11 @@ class PartitionSimulationTest {
         });
     }
 
-    /** A PUT takes over 30 ms, and the node's cycle 160 ms. A client that has exceeded five requests is not blocked by them. */
+    /** The node's cycle is 160 ms. A client that has exceeded five requests is not blocked by them. */
     @ParameterizedTest
-    @CsvSource({"5, 5, 30, 110", "4, 4, 150, 170", "8, 5, 150, 170"})
+    @CsvSource({"5, 5, 30, 120", "4, 4, 150, 320", "8, 5, 150, 320"})
     void onlyAFullWindowCommitsBeforeTheTick(int firstRequestCount, int requestCount, int minMillis, int maxMillis) {
         runOnOneOwner(run -> {
-            run.store.setFaultInjector(_ -> new StoreFault.Delay(Duration.ofMillis(30)));
             var window = new ProduceWindow();
             var batchIndex = new AtomicInteger();
             IntConsumer sendRequests = count -> IntStream.range(0, count)

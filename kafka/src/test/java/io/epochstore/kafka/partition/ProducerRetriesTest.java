@@ -15,8 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProducerRetriesTest {
     private static final ProducerRetries.Key KEY = new ProducerRetries.Key("trucks", 0, 1, (short) 0);
 
-    private static final OutOfOrderSequenceException GAP = new OutOfOrderSequenceException("gap");
-    private static final TimeoutException TIMEOUT = new TimeoutException("timeout");
+
+    private final OutOfOrderSequenceException gap = new OutOfOrderSequenceException("gap");
+    private final TimeoutException timeout = new TimeoutException("timeout");
 
     private final EvictingBudget.Account heap = new EvictingBudget(
                     "calls", MemoryBudget.createStandalone(1 << 30), Duration.ZERO, () -> 0)
@@ -25,8 +26,8 @@ class ProducerRetriesTest {
 
     @Test
     void gapIsFatalOnlyForAResentOldestBatch() {
-        assertThat(failBatch(9, GAP)).isInstanceOf(UnprovedSequenceException.class);
-        assertThat(failBatch(9, GAP)).isSameAs(GAP);
+        assertThat(failBatch(9, gap)).isInstanceOf(UnprovedSequenceException.class);
+        assertThat(failBatch(9, gap)).isSameAs(gap);
         assertThat(heap.getChargedBytes()).isZero();
     }
 
@@ -34,8 +35,8 @@ class ProducerRetriesTest {
     @CsvSource({"5, 9", "2147483645, 1"})
     void gapBehindAFailedBatchStaysRetriable(int failedSequence, int nextSequence) {
         for (int attempt = 0; attempt < 3; attempt++) {
-            assertThat(failBatch(failedSequence, TIMEOUT)).isSameAs(TIMEOUT);
-            assertThat(failBatch(nextSequence, GAP)).isInstanceOf(UnprovedSequenceException.class);
+            assertThat(failBatch(failedSequence, timeout)).isSameAs(timeout);
+            assertThat(failBatch(nextSequence, gap)).isInstanceOf(UnprovedSequenceException.class);
         }
         retries.recordSuccess(KEY, failedSequence);
         assertThat(heap.getChargedBytes()).isZero();
@@ -46,18 +47,18 @@ class ProducerRetriesTest {
         assertThat(heap.tryCharge(800 << 20)).isTrue();
         assertThat(heap.tryChargeSpare(1)).isFalse();
 
-        failBatch(5, TIMEOUT);
+        failBatch(5, timeout);
 
-        assertThat(failBatch(9, GAP)).isInstanceOf(UnprovedSequenceException.class);
+        assertThat(failBatch(9, gap)).isInstanceOf(UnprovedSequenceException.class);
     }
 
     /** A refusal by the append budget is immediate, so it precedes the commit of the previous batch. */
     @Test
     void lateSuccessOfAnEarlierBatchKeepsTheGapRetriable() {
-        failBatch(5, TIMEOUT);
+        failBatch(5, timeout);
         retries.recordSuccess(KEY, 0);
 
-        assertThat(failBatch(9, GAP)).isInstanceOf(UnprovedSequenceException.class);
+        assertThat(failBatch(9, gap)).isInstanceOf(UnprovedSequenceException.class);
         assertThat(retries.recordArrival(KEY, 5)).isTrue();
     }
 

@@ -211,6 +211,16 @@ public final class EvictingBudget {
             }
         }
 
+        /** States whether the node has suspended the account's transfer, which then counts like one in {@link #tryReserve}. */
+        public void setWaiting(boolean isWaiting) {
+            synchronized (EvictingBudget.this) {
+                if (waiting && !isWaiting && chargedBytes > 0) {
+                    recordProgress();
+                }
+                waiting = isWaiting;
+            }
+        }
+
         /** Charges {@code bytes} that are likely to stall. They evict nothing, and leave a third of the budget free. */
         public boolean tryChargeSpare(long bytes) {
             synchronized (EvictingBudget.this) {

@@ -71,6 +71,26 @@ class EvictingBudgetTest {
     }
 
     @Test
+    void suspendedTransferIsNotStalledUntilATimeoutAfterItResumes() {
+        Account active = openAccount("active", 7000);
+        Account suspended = openAccount("suspended", 100);
+        Account reserving = openAccount("reserving", 0);
+        suspended.setWaiting(true);
+        nowNanos += STALL_TIMEOUT.toNanos();
+        active.recordTransfer(1000);
+
+        assertThat(reserving.tryReserve(700)).isFalse();
+        suspended.setWaiting(false);
+        assertThat(reserving.tryReserve(700)).isFalse();
+        assertThat(evictedNames).isEmpty();
+
+        nowNanos += STALL_TIMEOUT.toNanos();
+        active.recordTransfer(1000);
+        var _ = reserving.tryReserve(700);
+        assertThat(evictedNames).containsExactly("suspended");
+    }
+
+    @Test
     void waitingReservationsDoNotEvictEachOther() {
         Account active = openAccount("active", 7000);
         Account first = openAccount("first", 100);
