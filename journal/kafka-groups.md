@@ -32,10 +32,18 @@ The eight cases of `KafkaGroupCompatibilityTest` passed on the first run, and al
 
 - The library's `GroupMetadataManager` cannot be built from outside its package, so the members' join requests, which no record holds in full, are counted beside it.
 - A first test of the size limit sent 3 MB in a join without a member id. That is answered with `MEMBER_ID_REQUIRED` and retains nothing; the test was wrong.
-- Not built: shares of the groups' heap for each principal. One principal with a grant on a prefix of groups can keep new groups of others from loading.
+- One principal could keep the new groups of all others from loading. Principals now get a multiple of the free heap, as in the node's budgets. Charging a group to its latest requester would let a monitoring
+  tool take over everyone's charges, and charging no load would let a principal shed a group by having it unloaded. So a load is charged to its requester, and only a member's request or a commit moves it.
+- Fuzzing with requests that are valid by their schema found two that made the library throw, and so unloaded the group: an `OffsetFetch` with an epoch and no member id, which needs only the right to describe, and a join that
+  names a protocol twice. The earlier fuzzer changed bytes of empty requests, so it hardly got past the parser.
+- A review of the partitions' origins found that they were consulted only after a restore of the cluster, so a group skipped the records that followed `restore --segment`. Consulting them for every `OffsetFetch` would make it
+  depend on all leaders. A topic now changes its id when it returns. The rule still compares the wall clocks of a commit and of a first append; a clock that is behind by more than the time between them skips records.
 
 ## A fatal error of kcat after a pause
 
 In one loaded run of the fault test, the idempotent kcat producer stopped with "sequence desynchronization", 170 ms after `REQUEST_TIMED_OUT` for its previous batch. We infer that this batch was
 still queued and was dropped, so the next one had a gap. Apache Kafka times a batch out only after it has appended it, and librdkafka relies on that. A gap behind a failed batch of the same connection
 is now retriable. `ProducerRetriesTest` covers the rule; the failure itself was not reproduced.
+
+That rule had two holes. It recorded the failure only in spare memory, and the later success of an earlier batch erased the record. Both occur under memory pressure: six Java producers that overloaded a node got 16 to 1,372
+answers `OUT_OF_ORDER_SEQUENCE_NUMBER` in each of six runs. The default is now reversed: a gap is retriable unless the connection has a record that proves the batch to be the oldest. The same six runs then had none.

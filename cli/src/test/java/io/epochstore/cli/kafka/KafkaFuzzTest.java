@@ -1,6 +1,5 @@
 package io.epochstore.cli.kafka;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.localcluster.ClusterSpec;
@@ -12,8 +11,7 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.EnumSet;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +75,9 @@ class KafkaFuzzTest {
             assertThat(cluster.describeUnexpectedExits()).isEmpty();
             try (Stream<Path> files = Files.list(cluster.getLogDirectory())) {
                 for (Path file : files.toList()) {
-                    Files.readAllLines(file).stream().filter(line -> line.contains("] ERROR ") || line.contains("Unloading the Kafka group")).forEach(defects::add);
+                    Files.readAllLines(file).stream()
+                            .filter(line -> line.contains("] ERROR ") || line.contains("Unloading the Kafka group"))
+                            .forEach(defects::add);
                 }
             }
             assertThat(defects).isEmpty();
@@ -88,8 +88,9 @@ class KafkaFuzzTest {
     private static List<ApiVersion> readVersions(String address) throws IOException {
         try (var connection = RawKafkaConnection.connect(address)) {
             connection.sendBytes(connection.encodeRequest(new ApiVersionsRequestData(), (short) 0));
-            return List.copyOf(new ApiVersionsResponseData(connection.receiveResponse(ApiKeys.API_VERSIONS, (short) 0), (short) 0)
-                    .apiKeys());
+            return List.copyOf(
+                    new ApiVersionsResponseData(connection.receiveResponse(ApiKeys.API_VERSIONS, (short) 0), (short) 0)
+                            .apiKeys());
         }
     }
 
@@ -104,10 +105,14 @@ class KafkaFuzzTest {
             if (isMutated) {
                 generator.mutateRequest(frame);
             }
-            String description = "version %d of %s, %s".formatted(version, api, HexFormat.of().formatHex(frame, 0, Math.min(frame.length, 200)));
+            String description = "version %d of %s, %s"
+                    .formatted(version, api, HexFormat.of().formatHex(frame, 0, Math.min(frame.length, 200)));
             try (var connection = RawKafkaConnection.connect(address)) {
                 // The client chooses how long these wait, and whether a produce request is answered at all.
-                boolean mayWait = api == ApiKeys.JOIN_GROUP || api == ApiKeys.SYNC_GROUP || api == ApiKeys.PRODUCE || (api == ApiKeys.FETCH && isMutated);
+                boolean mayWait = api == ApiKeys.JOIN_GROUP
+                        || api == ApiKeys.SYNC_GROUP
+                        || api == ApiKeys.PRODUCE
+                        || (api == ApiKeys.FETCH && isMutated);
                 connection.setReadTimeout(Duration.ofMillis(mayWait ? 200 : 60_000));
                 connection.sendBytes(frame);
                 try {

@@ -1,8 +1,5 @@
 package io.epochstore.cli.kafka;
 
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.Random;
 import static io.epochstore.cli.kafka.KafkaClients.createRecord;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -25,10 +22,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Future;
@@ -76,12 +76,12 @@ class KafkaSecurityTest {
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
         credentials = new ClusterCredentials(directory, 2);
-        Files.writeString(
-                credentials.getNodeConfigFile(), """
+        Files.writeString(credentials.getNodeConfigFile(), """
                 max-connections: %d
                 token-digest: [reader %s]
                 grant: [admin admin, gateway write, operator admin kafka/, writer write kafka/trucks, reader read kafka/trucks, reader read kafka/@reports-]
-                """.formatted(MAX_CONNECTIONS, Hashing.sha256().hashString(TOKEN, UTF_8)));
+                """.formatted(
+                        MAX_CONNECTIONS, Hashing.sha256().hashString(TOKEN, UTF_8)));
         cluster = LocalCluster.start(ClusterSpec.of(directory, new StoreSpec.Emulated("none", false), 2, 4)
                 .withCredentials(Optional.of(credentials)));
         operator = createCertificateClients("operator");
@@ -312,7 +312,8 @@ class KafkaSecurityTest {
             if (round % 3 == 2) {
                 message[random.nextInt(message.length)] = (byte) (random.nextBoolean() ? 0 : random.nextInt());
             }
-            try (var connection = RawKafkaConnection.connect(cluster.getNodeAddresses().getFirst(), sockets)) {
+            try (var connection =
+                    RawKafkaConnection.connect(cluster.getNodeAddresses().getFirst(), sockets)) {
                 boolean isValid = Arrays.equals(message, valid);
                 assertThat(connection.authenticate(message))
                         .as("result in round %d", round)
@@ -329,7 +330,8 @@ class KafkaSecurityTest {
         try {
             assertThatThrownBy(() -> {
                         while (connections.size() <= MAX_CONNECTIONS) {
-                            connections.add(RawKafkaConnection.connect(cluster.getNodeAddresses().getFirst(), sockets));
+                            connections.add(RawKafkaConnection.connect(
+                                    cluster.getNodeAddresses().getFirst(), sockets));
                             assertThat(connections.getLast().authenticate(("\0reader\0" + TOKEN).getBytes(UTF_8)))
                                     .isEqualTo(Errors.NONE);
                         }

@@ -1,9 +1,5 @@
 package io.epochstore.cli.kafka;
 
-import org.apache.kafka.common.message.SaslHandshakeRequestData;
-import org.apache.kafka.common.message.SaslAuthenticateRequestData;
-import org.apache.kafka.common.message.SaslAuthenticateResponseData;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
@@ -11,6 +7,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +23,9 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -121,7 +121,8 @@ final class RawKafkaConnection implements AutoCloseable {
         var _ = receiveResponse(ApiKeys.SASL_HANDSHAKE, version);
         sendBytes(encodeRequest(new SaslAuthenticateRequestData().setAuthBytes(message), version));
         return Errors.forCode(
-                new SaslAuthenticateResponseData(receiveResponse(ApiKeys.SASL_AUTHENTICATE, version), version).errorCode());
+                new SaslAuthenticateResponseData(receiveResponse(ApiKeys.SASL_AUTHENTICATE, version), version)
+                        .errorCode());
     }
 
     /** Commits without being a member. */

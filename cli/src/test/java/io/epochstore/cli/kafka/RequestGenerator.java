@@ -20,10 +20,18 @@ import org.jspecify.annotations.Nullable;
 record RequestGenerator(Random random) {
     static final List<String> TOPIC_NAMES = List.of("first", "second", "third");
 
-    private static final List<String> UNUSUAL_STRINGS =
-            List.of("", " ", ".", "a/b", "%", "\u0000\n", "ü€", "(", "-1", "9".repeat(30), "x".repeat(250), "é".repeat(3000));
-    private static final List<Long> UNUSUAL_NUMBERS =
-            List.of(-1L, -2L, -3L, 4097L, 70_000L, (long) Integer.MAX_VALUE, (long) Integer.MIN_VALUE, Long.MAX_VALUE, Long.MIN_VALUE);
+    private static final List<String> UNUSUAL_STRINGS = List.of(
+            "", " ", ".", "a/b", "%", "\u0000\n", "ü€", "(", "-1", "9".repeat(30), "x".repeat(250), "é".repeat(3000));
+    private static final List<Long> UNUSUAL_NUMBERS = List.of(
+            -1L,
+            -2L,
+            -3L,
+            4097L,
+            70_000L,
+            (long) Integer.MAX_VALUE,
+            (long) Integer.MIN_VALUE,
+            Long.MAX_VALUE,
+            Long.MIN_VALUE);
 
     /** Returns a frame with its size prefix. */
     byte[] generateRequest(ApiKeys api, short version) {
@@ -49,7 +57,8 @@ record RequestGenerator(Random random) {
     private Struct generateStruct(Schema schema, String parentName) {
         var struct = new Struct(schema);
         for (BoundField field : schema.fields()) {
-            struct.set(field, generateValue(field.def.type, field.def.name.equals("name") ? parentName : field.def.name));
+            struct.set(
+                    field, generateValue(field.def.type, field.def.name.equals("name") ? parentName : field.def.name));
         }
         return struct;
     }
@@ -79,7 +88,8 @@ record RequestGenerator(Random random) {
             case "UUID" -> new Uuid(random.nextInt(2), 0);
             case "STRING" -> pickValue(random.nextInt(6) == 0 ? UNUSUAL_STRINGS : listPlausibleStrings(name));
             case "BYTES" -> ByteBuffer.allocate(random.nextInt(20));
-            case "RECORDS" -> RawKafkaConnection.createBatch(random.nextInt(3), random.nextInt(2), random.nextInt(3), "value");
+            case "RECORDS" ->
+                RawKafkaConnection.createBatch(random.nextInt(3), random.nextInt(2), random.nextInt(3), "value");
             default -> throw new IllegalArgumentException("field " + name + " has the unknown type " + typeName);
         };
     }

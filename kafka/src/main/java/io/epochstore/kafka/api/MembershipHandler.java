@@ -1,6 +1,5 @@
 package io.epochstore.kafka.api;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNullElse;
 
 import io.epochstore.kafka.group.Group;
@@ -8,6 +7,7 @@ import io.epochstore.kafka.group.MemberContext;
 import io.epochstore.kafka.group.TopicImage;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.server.security.Permission;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -86,7 +86,9 @@ record OffsetFetchHandler(BrokerContext context, Request request, GroupAccess ac
                 query.groupId(),
                 group -> group.executeQuery(shard -> {
                     // This only validates the member's epoch.
-                    var _ = shard.fetchOffsets(query.duplicate().setTopics(List.of()).setMemberId(memberId), SnapshotRegistry.LATEST_EPOCH);
+                    var _ = shard.fetchOffsets(
+                            query.duplicate().setTopics(List.of()).setMemberId(memberId),
+                            SnapshotRegistry.LATEST_EPOCH);
                     return query.topics() == null
                             ? group.listOffsets()
                             : partitions.stream()

@@ -1,7 +1,5 @@
 package io.epochstore.kafka.api;
 
-import io.epochstore.server.memory.EvictingBudget;
-import io.grpc.Deadline;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.kafka.batch.BatchValidator;
 import io.epochstore.kafka.batch.BatchView;
@@ -12,7 +10,9 @@ import io.epochstore.kafka.topic.TopicConfig;
 import io.epochstore.kafka.wire.ProtocolViolationException;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.runtime.Futures;
+import io.epochstore.server.memory.EvictingBudget;
 import io.epochstore.server.security.Permission;
+import io.grpc.Deadline;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,7 +103,8 @@ record ProduceHandler(BrokerContext context) {
             CompletableFuture<Void> availability = budget.whenAvailable();
             CompletableFuture<?> end = CompletableFuture.anyOf(availability, request.getAbortion());
             EvictingBudget.Account frames = request.getSession().requests().account();
-            while (!deadline.isExpired() && !context.environment().scheduler().awaitCompletion(end, PROGRESS_INTERVAL)) {
+            while (!deadline.isExpired()
+                    && !context.environment().scheduler().awaitCompletion(end, PROGRESS_INTERVAL)) {
                 frames.recordTransfer(frames.getChargedBytes());
             }
             availability.cancel(false);

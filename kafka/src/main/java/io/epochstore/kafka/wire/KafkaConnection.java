@@ -212,7 +212,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private void setPaused(boolean pause) {
         if (pause || paused) {
             channel.config().setAutoRead(!pause);
-            // Otherwise the retained input would count as stalled, and any reservation that does not fit would close this connection.
+            // Otherwise the retained input would count as stalled, and any reservation that does not fit would close
+            // this connection.
             inputMemory.account().setWaiting(pause);
         }
         paused = pause;

@@ -1,9 +1,5 @@
 package io.epochstore.kafka.partition;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,7 +41,9 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
@@ -53,6 +51,8 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Idempotent producers with five batches in flight, on real containers in the deterministic simulator. Old owners keep running and
@@ -118,7 +118,8 @@ class PartitionSimulationTest {
 
             IntStream.range(0, 20).forEach(_ -> sendRequests.accept(requestCount));
 
-            assertThat(Duration.ofNanos(run.environment.clock().nanoTime() - startNanos).dividedBy(20))
+            assertThat(Duration.ofNanos(run.environment.clock().nanoTime() - startNanos)
+                            .dividedBy(20))
                     .isBetween(Duration.ofMillis(minMillis), Duration.ofMillis(maxMillis));
         });
     }

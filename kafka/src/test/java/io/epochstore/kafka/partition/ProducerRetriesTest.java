@@ -15,7 +15,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProducerRetriesTest {
     private static final ProducerRetries.Key KEY = new ProducerRetries.Key("trucks", 0, 1, (short) 0);
 
-
     private final OutOfOrderSequenceException gap = new OutOfOrderSequenceException("gap");
     private final TimeoutException timeout = new TimeoutException("timeout");
 
