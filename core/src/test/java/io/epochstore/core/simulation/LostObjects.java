@@ -103,9 +103,21 @@ final class LostObjects {
                 .ifPresent(_ -> copy.getObjects().put(key.format(), content)));
     }
 
-    /** Adds to {@code copy} the lost journal record {@code key}, and returns false if no such record was lost. */
+    /**
+     * Adds to {@code copy} the lost journal record {@code key}, and returns false if no such record is lost. A contender
+     * that has not yet claimed may have sealed its slot.
+     */
     boolean copyLostRecord(ChunkKey key, InMemoryObjectStore copy) {
-        return records.containsKey(key) && copy.getObjects().putIfAbsent(key.format(), records.get(key)) == null;
+        if (!(key instanceof JournalKey slot) || !records.containsKey(slot)) {
+            return false;
+        }
+        ContainerStore objects = openStore(copy, slot);
+        Slot<JournalRecord> current = JournalRecord.readSlot(objects, slot);
+        if (current instanceof Slot.Written || (current instanceof Slot.Sealed && objects.isSuperseded(slot.epoch()))) {
+            return false;
+        }
+        copy.getObjects().put(slot.format(), records.get(slot));
+        return true;
     }
 
     /** Returns the keys of the copied journal records. */

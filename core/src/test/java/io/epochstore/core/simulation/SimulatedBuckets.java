@@ -268,32 +268,36 @@ public final class SimulatedBuckets {
 
     private boolean isNeeded(int bucket, RunContext run) {
         try {
-            return streamInspectors(run)
+            return streamInspectors(run.store().getBackingStore(), run)
                     .anyMatch(inspector -> RetirementCheck.needsBucket(inspector, bucket, latestRecord.number()));
         } catch (CorruptObjectException _) {
             return true;
         }
     }
 
+    /** Reads a copy that has the lost objects, since the loss of a whole epoch makes the log of its predecessor look live. */
     private void recordLiveLogCopies(int retiredBucket, RunContext run) {
+        var copy = new InMemoryObjectStore(simulation::getTimeMillis);
+        copy.getObjects().putAll(run.store().getBackingStore().getObjects());
+        run.cluster().getLostObjects().copyReportableObjects(copy);
         try {
-            streamInspectors(run)
+            streamInspectors(copy, run)
                     .map(ContainerInspector::getVersion)
                     .flatMap(version -> version.liveLog().stream()
                             .flatMap(chunk -> version
                                     .journal()
                                     .listLogCopies(chunk.getHeader().key())
                                     .stream()))
-                    .filter(copy -> copy.bucket() == retiredBucket)
-                    .forEach(copy -> run.history().addEvent(new History.LiveLogRetired(copy.format())));
+                    .filter(key -> key.bucket() == retiredBucket)
+                    .forEach(key -> run.history().addEvent(new History.LiveLogRetired(key.format())));
         } catch (CorruptObjectException _) {
             // An injected loss hides the live log. The store checks omit the retired bucket, and so still cover it.
         }
     }
 
-    private Stream<ContainerInspector> streamInspectors(RunContext run) {
+    private Stream<ContainerInspector> streamInspectors(ObjectStore objects, RunContext run) {
         return run.cluster().getContainerIds().stream()
-                .map(containerId -> new ContainerStore(run.store().getBackingStore(), cluster.clusterId(), containerId))
+                .map(containerId -> new ContainerStore(objects, cluster.clusterId(), containerId))
                 .map(store -> new ContainerInspector(store, operator, new BlockCache(0)));
     }
 
