@@ -17,6 +17,7 @@ import io.epochstore.core.maintenance.job.MaintenanceHost;
 import io.epochstore.core.maintenance.retention.CommitTimeImport;
 import io.epochstore.core.maintenance.retention.ExpiryClock;
 import io.epochstore.core.maintenance.retention.RetentionEnforcer;
+import io.epochstore.core.maintenance.retention.SuspectIntervalPruner;
 import io.epochstore.core.maintenance.retention.TruncationGate;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.LiveChunk;
@@ -36,6 +37,7 @@ final class BackgroundWork {
     private final Compactor compactor;
     private final TruncationGate truncationGate;
     private final RetentionEnforcer retention;
+    private final SuspectIntervalPruner suspectIntervals;
     private final Marker marker;
     private final Collector collector;
     private final Auditor auditor;
@@ -54,6 +56,7 @@ final class BackgroundWork {
         var clock = new ExpiryClock(context, node.wallClockHistory(), settings.maxClockSkew());
         this.truncationGate = new TruncationGate(context, retentionPaused);
         this.retention = new RetentionEnforcer(context, settings, clock, truncationGate);
+        this.suspectIntervals = new SuspectIntervalPruner(context);
         this.collector = new Collector(context, settings, node.gcBudget());
         this.marker =
                 new Marker(context, settings, node.gcBudget(), collector::updateBacklog, compactor::updateBacklog);
@@ -64,6 +67,7 @@ final class BackgroundWork {
     void start() {
         compactor.start();
         retention.start();
+        suspectIntervals.start();
         marker.start();
         collector.start();
         auditor.start();
@@ -90,6 +94,7 @@ final class BackgroundWork {
 
     void collectNow() {
         checkpointNow();
+        suspectIntervals.pruneNow();
         marker.markAll();
         collector.collectAll();
         collector.verifyNoMarkSkipped();

@@ -3,13 +3,13 @@ package io.epochstore.core.container;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.ClockRecords;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.simulation.SimulatedBuckets;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.StoreFault;
 import java.time.Duration;
@@ -49,25 +49,68 @@ class WrongClockTest {
                 cluster -> {
                     Container container = cluster.openContainer("a");
                     Writer writer = cluster.createSegment(container, "truck");
+                    Writer later = cluster.createSegment(container, "later");
                     for (int sequence = 1; sequence <= 5; sequence++) {
-                        cluster.store.setClockSkew(Duration.ofDays(-1));
-                        cluster.sleepMillis(60_000);
-                        cluster.append(container, writer.newAppend(sequence, "data"));
-                        cluster.store.setClockSkew(Duration.ZERO);
-                        cluster.sleepMillis(300_000);
-                        cluster.await(container.checkpointNow());
+                        appendInSuspectInterval(cluster, container, writer.newAppend(sequence, "data"));
                     }
+                    cluster.append(container, writer.newAppend(6, "data"));
+                    int earlierCount = listSuspectEnds(cluster).size();
+                    appendInSuspectInterval(cluster, container, later.newAppend(1, "data"));
+                    List<Long> endsMillis = listSuspectEnds(cluster);
+
+                    cluster.await(container.collectNow());
+                    assertThat(listSuspectEnds(cluster)).isNotEmpty().isEqualTo(endsMillis);
 
                     cluster.await(container.deleteSegment(writer.segmentId()));
                     cluster.await(container.collectNow());
+                    assertThat(listSuspectEnds(cluster))
+                            .isNotEmpty()
+                            .isEqualTo(endsMillis.subList(earlierCount, endsMillis.size()));
 
-                    List<Long> endsMillis = cluster.createInspector()
-                            .runQuery(version ->
-                                    version.metadata().scanSuspectEnds(0).toList());
-                    KnownBug.expectFailure(
-                            "bug-suspect-intervals-stay",
-                            () -> assertThat(endsMillis).isEmpty());
+                    cluster.await(container.deleteSegment(later.segmentId()));
+                    cluster.await(container.collectNow());
+                    assertThat(listSuspectEnds(cluster)).isEmpty();
                 });
+    }
+
+    @Test
+    void manySuspectIntervalsAreRemovedInTheBackground() {
+        TestCluster.runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    for (int sequence = 1; sequence <= 260; sequence++) {
+                        cluster.injectFault(
+                                request -> request.key().contains("/log/"),
+                                new StoreFault.Delay(Duration.ofSeconds(3)));
+                        cluster.append(container, writer.newAppend(sequence, "data"));
+                        cluster.clearFaults();
+                        cluster.await(container.checkpointNow());
+                        cluster.sleepMillis(2000);
+                    }
+                    assertThat(listSuspectEnds(cluster)).hasSizeGreaterThan(256);
+
+                    cluster.await(container.deleteSegment(writer.segmentId()));
+                    cluster.sleepMillis(Duration.ofHours(1).toMillis());
+
+                    assertThat(listSuspectEnds(cluster)).isEmpty();
+                });
+    }
+
+    private static void appendInSuspectInterval(TestCluster cluster, Container container, Append append) {
+        cluster.store.setClockSkew(Duration.ofDays(-1));
+        cluster.sleepMillis(60_000);
+        cluster.append(container, append);
+        cluster.store.setClockSkew(Duration.ZERO);
+        cluster.sleepMillis(300_000);
+        cluster.await(container.checkpointNow());
+    }
+
+    private static List<Long> listSuspectEnds(TestCluster cluster) {
+        return cluster.createInspector()
+                .runQuery(version -> version.metadata().scanSuspectEnds(0).toList());
     }
 
     @Test

@@ -73,6 +73,11 @@ public final class MetadataBatch extends MetadataView {
                 .forEach(end -> changes.delete(encodeSuspectIntervalKey(end)));
     }
 
+    /** Deletes the suspect interval that ends at {@code endMillis}, which must precede every stored commit time. */
+    public void deleteSuspectInterval(long endMillis) {
+        changes.delete(encodeSuspectIntervalKey(endMillis));
+    }
+
     /** Records that commits with times from {@code startMillis} on may really have happened as late as {@code endMillis}. */
     public void addSuspectInterval(long startMillis, long endMillis) {
         // Starts must not decrease in key order: drop the intervals inside this one, and start no later than the next.
