@@ -83,6 +83,8 @@ All runs shared four cores with up to three other clusters, on a machine with a 
 - **Reads.** 1.1 MB from 500 segments fetched 21.9 MB from an idle node, and 52 MB in a run whose window included a table merge.
 - **The first long simulation failed.** With years 512 times shorter, objects grew by 11% between its last two days, against a limit of 5%. Four points were the permanent objects of its own takeovers, and the rest
   reversed a fall of the day before. With years 256 times shorter, and so half as many takeovers a day, the same limits hold.
+  A review ran the first scale for 11 years (8 days), and it failed again: objects grew by 6.7%, or by 8.1% with 16 readings in each sample. The takeovers' own objects add 462 a day, which is 4 to 5%.
+  The daily mean of the segment chunks was 6,800 to 7,100 on days 3 to 6, and then 8,200 and 8,500; single readings range from 4,100 to 11,700. That rise is unexplained, and the committed scenario ends after 6.4 days.
 
 ## Remains
 
