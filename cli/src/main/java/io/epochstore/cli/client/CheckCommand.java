@@ -3,13 +3,11 @@ package io.epochstore.cli.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.client.ClusterStatus;
 import io.epochstore.client.EpochstoreClient;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,8 +21,6 @@ import picocli.CommandLine.Parameters;
 /** {@code epochstore cluster check}. */
 @Command(name = "check", description = "Exit with 0 only if the cluster serves, and the given nodes can stop safely.")
 final class CheckCommand implements Runnable {
-    private static final Duration CPU_SAMPLE_INTERVAL = Duration.ofSeconds(1);
-
     @Parameters(paramLabel = "NODE", description = "The ids of the nodes that are to stop together.")
     private List<String> nodeIds = new ArrayList<>();
 
@@ -54,12 +50,10 @@ final class CheckCommand implements Runnable {
                 "--max-unavailable is %s; expected at least 0",
                 maxUnavailableCount);
         try (EpochstoreClient client = connection.connectClient()) {
-            ClusterStatus earlier = client.getAdmin().getClusterStatus().join();
-            Uninterruptibles.sleepUninterruptibly(CPU_SAMPLE_INTERVAL);
             ClusterStatus status = client.getAdmin().getClusterStatus().join();
             List<String> problems = new ArrayList<>(
                     new StopCheck(status, Set.copyOf(nodeIds)).findProblems(Optional.ofNullable(maxUnavailableCount)));
-            problems.addAll(findCpuProblems(new CpuHeadroom(earlier, status)));
+            problems.addAll(findCpuProblems(new CpuHeadroom(status)));
             String success = nodeIds.isEmpty() ? "The cluster serves" : "Safe to stop: " + String.join(", ", nodeIds);
             printer.printResult(
                     ImmutableMap.of("safe", problems.isEmpty(), "problems", problems),

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -51,11 +52,13 @@ final class ClusterStatusFormatter {
                                 ? summary
                                 : summary + "\nStore conflict: " + topology.getStoreConflict(),
                         formatTable(
-                                "NODE ADDRESS ZONE STATE WEIGHT CONTAINERS MB/S MEMORY_MB VERSION FORMAT",
-                                Stream.concat(
-                                        topology.getNodesList().stream().map(node -> createNodeRow(status, node)),
-                                        topology.getFailedNodesList().stream()
-                                                .map(node -> createStateRow(node, "failed")))),
+                                        "NODE ADDRESS ZONE STATE WEIGHT CONTAINERS MB/S MEMORY_MB VERSION FORMAT",
+                                        Stream.concat(
+                                                topology.getNodesList().stream()
+                                                        .map(node -> createNodeRow(status, node)),
+                                                topology.getFailedNodesList().stream()
+                                                        .map(node -> createStateRow(node, "failed"))))
+                                + formatZones(status),
                         formatTable(
                                 "CONTAINER NODE EPOCH STATE MB/S LOG_CHUNKS PACKS GARBAGE_CHUNKS",
                                 topology.getRoutesList().stream().map(route -> createContainerRow(status, route))),
@@ -63,6 +66,38 @@ final class ClusterStatusFormatter {
                                 "TAKEOVER CONTAINER EPOCH NODE PLANNED MILLIS REQUESTS LISTS",
                                 createTakeoverRows(status)))
                 + formatDamage(status);
+    }
+
+    private static String formatZones(ClusterStatus status) {
+        var headroom = new CpuHeadroom(status);
+        if (headroom.listZones().isEmpty()) {
+            return "";
+        }
+        String table = formatTable(
+                "ZONE NODES CONTAINERS MB/S CPU_OF_OTHERS_IF_LOST",
+                headroom.listZones().stream().map(zone -> createZoneRow(status, zone)));
+        return headroom.findZoneProblems(100).stream()
+                .map(problem -> "\nNo room: " + problem)
+                .collect(Collectors.joining("", "\n\n" + table, ""));
+    }
+
+    private static List<Object> createZoneRow(ClusterStatus status, String zone) {
+        List<NodeDescription> nodes = status.topology().getNodesList().stream()
+                .filter(node -> node.getZone().equals(zone))
+                .toList();
+        List<ContainerReport> containers = nodes.stream()
+                .flatMap(node -> Stream.ofNullable(status.nodeReports().get(node.getNodeId())))
+                .flatMap(report -> report.getContainersList().stream())
+                .toList();
+        OptionalLong percent = new CpuHeadroom(status).projectCpuPercent(nodes::contains);
+        return List.of(
+                zone.isEmpty() ? "-" : zone,
+                nodes.size(),
+                containers.size(),
+                formatMegabytes(containers.stream()
+                        .mapToLong(ContainerReport::getAppendBytesPerSecond)
+                        .sum()),
+                percent.isPresent() ? percent.getAsLong() + "%" : "-");
     }
 
     private static String formatDamage(ClusterStatus status) {

@@ -83,18 +83,18 @@ class StopCheckTest {
         for (int index = 0; index < 6; index++) {
             topology.getNodesBuilder(index).setZone("zone-" + index % 3);
         }
-        ClusterStatus earlier = createStatus();
-        reports.values()
-                .forEach(report ->
-                        report.setProcessorCount(4).setClockMillis(1000).setCpuTimeMillis(2600));
-        assertThat(new CpuHeadroom(earlier, createStatus()).findZoneProblems(100))
-                .isEmpty();
+        reports.values().forEach(report -> report.setProcessorCount(4).setCpuMillisPerSecond(2600));
+        assertThat(new CpuHeadroom(createStatus()).findZoneProblems(100)).isEmpty();
 
         topology.getNodesBuilder(0).setWeightPercent(50);
-        assertThat(new CpuHeadroom(earlier, createStatus()).findZoneProblems(100))
+        assertThat(new CpuHeadroom(createStatus()).findZoneProblems(100))
                 .containsExactly(
                         "without zone zone-1, the other nodes would need 111% of their processors",
                         "without zone zone-2, the other nodes would need 111% of their processors");
+        assertThat(ClusterStatusFormatter.formatStatus(createStatus()))
+                .containsPattern("zone-0 +2 +2 +[0-9.]+ +98%")
+                .containsPattern("zone-2 +2 +1 +[0-9.]+ +111%")
+                .contains("No room: without zone zone-1,");
     }
 
     private List<String> findProblems(String... nodeIds) {

@@ -4,12 +4,10 @@ import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.log.EpochLog;
-import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.recovery.Handoff;
@@ -33,12 +31,6 @@ import org.jspecify.annotations.Nullable;
  * epoch's scope, after the previous step. Confined to the container's executor.
  */
 final class EpochTransition {
-    /** Bounds the warm-up, so that its cost does not depend on the number of segments or writers. */
-    private static final int WARM_UP_ROW_COUNT = 4096;
-
-    /** Usually covers those rows, so that the warm-up takes three rounds: an index, the first block and the rest. */
-    private static final int WARM_UP_READ_AHEAD_BLOCKS = 16;
-
     /** In a longer round, another owner of the epoch can have written and collected between the requests. */
     private static final Duration MAX_CONFIRMATION_ROUND = Duration.ofSeconds(1);
 
@@ -47,6 +39,7 @@ final class EpochTransition {
     private final Environment environment;
     private final Scheduler tasks;
     private final Takeover takeover;
+    private final TableWarmUp tableWarmUp;
     private boolean hasPrefetched;
     private volatile Optional<StoreSample> sample = Optional.empty();
     private volatile boolean isClaimSkipped;
@@ -74,6 +67,7 @@ final class EpochTransition {
         environment = scope.getEnvironment();
         tasks = environment.scheduler();
         takeover = scope.getTakeover();
+        tableWarmUp = new TableWarmUp(scope.getTableStore(), tasks);
         // Otherwise a damaged lineage would cost an epoch in each attempt.
         takeover.setStateCheck(this::loadLineage);
     }
@@ -91,7 +85,7 @@ final class EpochTransition {
         hasPrefetched = true;
         return forkStep("prefetch", () -> {
                     List<CompletableFuture<Void>> warmUps = new ArrayList<>();
-                    takeover.prefetch(hint, journal -> warmUps.add(warmUpTables(journal)));
+                    takeover.prefetch(hint, journal -> warmUps.add(tableWarmUp.loadForPrefetch(journal)));
                     return warmUps.toArray(CompletableFuture<?>[]::new);
                 })
                 .thenCompose(CompletableFuture::allOf);
@@ -173,29 +167,6 @@ final class EpochTransition {
                         stopped.log().getCommittedOffset()));
     }
 
-    /**
-     * Loads the table blocks that the first appends will need into the block cache. Never fails: a live owner may have
-     * collected a chunk, and a request that needs a damaged block reports the error itself.
-     */
-    private CompletableFuture<Void> warmUpTables(JournalState journal) {
-        var tables = new MetadataView(
-                journal.containerId(),
-                scope.getTableStore().openView(journal.tables()).withReadAhead(WARM_UP_READ_AHEAD_BLOCKS));
-        return CompletableFuture.allOf(
-                        tasks.fork("warm-up", () -> tables.getCounter(Counter.NEXT_SERIAL)),
-                        tasks.fork(
-                                "warm-up",
-                                () -> tables.scanSegments(0)
-                                        .limit(WARM_UP_ROW_COUNT)
-                                        .count()),
-                        tasks.fork(
-                                "warm-up",
-                                () -> tables.scanAllWriters(new WriterKey(0, new UUID(0, 0)))
-                                        .limit(WARM_UP_ROW_COUNT)
-                                        .count()))
-                .exceptionally(_ -> null);
-    }
-
     private CompletableFuture<Claim> forkClaim(Supplier<RecoveredState> claim, @Nullable HandoffGrant grant) {
         long startNanos = environment.clock().nanoTime();
         return forkStep("takeover", () -> {
@@ -208,7 +179,7 @@ final class EpochTransition {
                     scope.getListRequestCount());
             var journal = new JournalWriter(scope.getStore(), environment, state.journal(), this::witnessVersion);
 
-            var _ = RequestClass.APPEND.call(() -> warmUpTables(state.journal()));
+            RequestClass.APPEND.run(() -> tableWarmUp.startForClaim(state.journal()));
 
             long confirmationStartNanos = environment.clock().nanoTime();
             CompletableFuture<JournalState> confirmation = journal.confirmClaim(takeover.getAttemptId());

@@ -118,9 +118,8 @@ public final class CapacityEstimator {
             Set<Long> overloadedMembers,
             LongFunction<PeerHealth> peers,
             long nowNanos) {
-        List<MemberEntry.Builder> serving = entries.stream()
-                .filter(entry -> !MemberHealth.readFrom(entry).isExcluded() && !entry.getDraining())
-                .toList();
+        List<MemberEntry.Builder> serving =
+                entries.stream().filter(CapacityEstimator::isServing).toList();
         double meanLoad = (double) entries.stream()
                         .mapToLong(entry -> peers.apply(getId(entry)).getLoadBytesPerSecond())
                         .sum()
@@ -135,7 +134,7 @@ public final class CapacityEstimator {
                 if (limit == 0 || age.compareTo(DECREASE_INTERVAL) >= 0) {
                     entry.setLoadLimitBytesPerSecond(decreaseLimit(limit, peers.apply(getId(entry)), meanLoad));
                 }
-            } else if (limit > 0 && age.compareTo(INCREASE_INTERVAL) >= 0 && serving.contains(entry)) {
+            } else if (limit > 0 && age.compareTo(INCREASE_INTERVAL) >= 0 && isServing(entry)) {
                 double raised = (double) limit + INCREASE_RATIO * meanLoad;
                 entry.setLoadLimitBytesPerSecond(raised < MAX_LIMIT_RATIO * meanLoad ? (long) Math.ceil(raised) : 0);
             }
@@ -194,6 +193,10 @@ public final class CapacityEstimator {
                 .sorted()
                 .toArray();
         return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+    }
+
+    private static boolean isServing(MemberEntry.Builder entry) {
+        return !MemberHealth.readFrom(entry).isExcluded() && !entry.getDraining();
     }
 
     private static CommitSummary getSummary(PeerHealth health) {

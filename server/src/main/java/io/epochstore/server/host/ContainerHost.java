@@ -61,6 +61,7 @@ public final class ContainerHost implements AutoCloseable {
     private final List<Runnable> stateListeners = new CopyOnWriteArrayList<>();
 
     private final HandoffPoller handoffPoller;
+    private final CpuMeter cpuMeter;
     private final DiscardedRoutes discardedRoutes = new DiscardedRoutes();
 
     /** Confined to the cluster agent's thread. */
@@ -86,6 +87,7 @@ public final class ContainerHost implements AutoCloseable {
         this.metrics = context.metrics();
         this.containerFactory = context.factory();
         this.context = context;
+        this.cpuMeter = new CpuMeter(context.clock());
         this.handoffPoller = new HandoffPoller(scheduler.getTickInput(), scheduler.newSerialExecutor());
         this.commitMeter = new CommitMeter(context.clock().nanoTime());
         this.containerCount = context.coordinator().getView().assignment().getContainersCount();
@@ -96,6 +98,10 @@ public final class ContainerHost implements AutoCloseable {
     /** Runs {@code listener}, which must not block, whenever a container starts or stops serving or stalling. */
     public void addStateListener(Runnable listener) {
         stateListeners.add(listener);
+    }
+
+    public CpuMeter getCpuMeter() {
+        return cpuMeter;
     }
 
     public NodeMetrics getMetrics() {
@@ -115,6 +121,7 @@ public final class ContainerHost implements AutoCloseable {
     /** Measures progress. Each call counts as {@code interval}, so that a pause of the process is no stall. */
     public void onTick(Duration interval) {
         containerFactory.recordWallClock();
+        cpuMeter.sampleCpuTime();
         boolean anyOpened = false;
         List<CommitMeter.Sample> samples = new ArrayList<>();
         for (HostedEntry entry : hosted.values()) {

@@ -2,7 +2,6 @@ package io.epochstore.server.rpc;
 
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.MemoryBudget;
@@ -48,18 +47,13 @@ import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.storehealth.StoreMonitor;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The operator API. Status calls answer from memory. Thread-safe. */
 public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
-    private static final OperatingSystemMXBean OPERATING_SYSTEM =
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-
     private final String clusterId;
     private final String statusUrl;
     private final HostContext context;
@@ -155,8 +149,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 .setNodeId(context.self().getNodeId())
                 .setVersion(Release.VERSION)
                 .setFormatVersion(context.self().getFormatVersion())
-                .setCpuTimeMillis(TimeUnit.NANOSECONDS.toMillis(Math.max(0, OPERATING_SYSTEM.getProcessCpuTime())))
-                .setClockMillis(Duration.ofNanos(context.clock().nanoTime()).toMillis())
+                .setCpuMillisPerSecond(host.getCpuMeter().getMillisPerSecond())
                 .setProcessorCount(Runtime.getRuntime().availableProcessors())
                 .setStatusUrl(statusUrl)
                 .setStoreUnreachable(store.getHealth() == StoreHealth.UNREACHABLE)

@@ -86,7 +86,7 @@ public final class BucketScenario {
                 cluster.deleteAllObjects(lostIndex);
             } else {
                 // The pattern excludes the keys of the added buckets on this emulator.
-                lost.addFault(FaultRule.of(new FaultAction.Drop()).withKeyPattern("^(cluster|probe/|c\\d)"));
+                lost.addFault(FaultRule.of(new FaultAction.Drop()).withKeyPattern("^(cluster|c?probe/|c\\d)"));
             }
         }
         cluster.processes.startNodes();
