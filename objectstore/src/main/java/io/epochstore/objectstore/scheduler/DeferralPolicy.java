@@ -33,7 +33,7 @@ final class DeferralPolicy {
 
     /** Returns the delay for the next attempt of {@code request}, or 0 if its response is urgent. */
     long getDelayNanos(Request<?> request, HedgePolicy hedges) {
-        boolean deferrable = request.isLogPut() || isDeferrableRead(request)
+        boolean deferrable = (request.isLogPut() || isDeferrableRead(request))
                 ? request.session.answeredLogPutCount >= URGENT_LOG_PUT_COUNT
                 : isBackground(request);
         if (!deferrable || !request.session.defersResponses || request.inFlightCount > 0 || request.failureCount > 0) {

@@ -99,7 +99,8 @@ class TransactionConnectionTest {
 
     @Test
     void otherCredentialsCannotWrite() throws Exception {
-        var address = new InetSocketAddress("127.0.0.1", server.getAddress().getPort());
+        var address = new InetSocketAddress(
+                InetAddress.getLoopbackAddress(), server.getAddress().getPort());
         var connection =
                 new TransactionConnection(address, new ZooKeeperSecurity(null, "other:password"), eventLoops.next());
         connection.whenEstablished().get(30, SECONDS);

@@ -1,6 +1,7 @@
 package io.epochstore.core.format.layout;
 
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Futures;
@@ -67,21 +68,18 @@ public final class Fences {
 
     /** Like {@link #throwIfFenced}. Starts a task only to repeat a read that has failed. */
     public static CompletableFuture<Void> probeFence(ContainerStore store, FenceKey fence, Scheduler scheduler) {
-        return RequestClass.APPEND
-                .call(() -> store.objects().readAsync(fence.format(), ByteRange.of(0, 1), scheduler))
-                .handle((content, failure) -> {
-                    if (failure != null) {
-                        return Futures.unwrap(failure) instanceof CancellationException
-                                ? CompletableFuture.<Void>failedFuture(failure)
-                                : scheduler.forkAction("probe-fence", () -> throwIfFenced(store, fence));
-                    }
+        CompletableFuture<Optional<ObjectContent>> response = RequestClass.APPEND.call(
+                () -> store.objects().readAsync(fence.format(), ByteRange.of(0, 1), scheduler));
+        return response.thenAccept(content -> {
                     if (content.isPresent()) {
                         content.get().close();
                         throw newFencedException(fence);
                     }
-                    return CompletableFuture.<Void>completedFuture(null);
                 })
-                .thenCompose(result -> result);
+                .exceptionallyCompose(failure -> switch (Futures.unwrap(failure)) {
+                    case FencedException _, CancellationException _ -> CompletableFuture.failedFuture(failure);
+                    default -> scheduler.forkAction("probe-fence", () -> throwIfFenced(store, fence));
+                });
     }
 
     private static FencedException newFencedException(FenceKey fence) {
