@@ -142,6 +142,22 @@ final class LogCodec {
         }
     }
 
+    /**
+     * If the next operation is an append, advances to its offset, which its length and checksum follow, and returns true. Indexing a
+     * header thus creates no object for an append.
+     */
+    static boolean trySkipToAppendOffset(BinaryReader reader) {
+        if (reader.readByte() != APPEND_DATA) {
+            reader.setPosition(reader.getPosition() - 1);
+            return false;
+        }
+        reader.skipBytes(2 * Long.BYTES);
+        reader.readVarLong();
+        reader.readVarLong();
+        reader.readVarLong();
+        return true;
+    }
+
     static LogOperation readOperation(BinaryReader reader, long segmentId) {
         int tag = reader.readByte();
         return switch (tag) {

@@ -89,11 +89,13 @@ public final class LogHeader {
         appendCount = operationCount - controls.size();
         controlOperations = List.copyOf(controls);
         firstSegmentIndex = !controls.isEmpty() && controls.getFirst() instanceof LogOperation.ChangeRule ? 1 : 0;
-        attributeHeapBytes = controls.stream()
-                .mapToLong(operation -> operation instanceof LogOperation.PutAttribute put
-                        ? ATTRIBUTE_BYTES + put.attribute().value().getSizeBytes()
-                        : 0)
-                .sum();
+        long heapBytes = 0;
+        for (LogOperation operation : controls) {
+            if (operation instanceof LogOperation.PutAttribute put) {
+                heapBytes += ATTRIBUTE_BYTES + put.attribute().value().getSizeBytes();
+            }
+        }
+        attributeHeapBytes = heapBytes;
     }
 
     /** Reads one group into the arrays at {@code index} and into {@code controls}. Returns its operation count. */
@@ -107,15 +109,17 @@ public final class LogHeader {
         checkArgument(operationCount > 0, "segment %s has no operations", segmentId);
         int payloadLength = 0;
         for (int remaining = operationCount; remaining > 0; remaining--) {
-            LogOperation operation = LogCodec.readOperation(reader, segmentId);
-            if (operation instanceof AppendData append) {
+            if (LogCodec.trySkipToAppendOffset(reader)) {
+                long offset = reader.readVarLong();
+                int length = reader.readVarInt();
+                reader.skipBytes(Integer.BYTES);
                 if (payloadLength == 0) {
-                    startOffsets[index] = append.offset();
+                    startOffsets[index] = offset;
                 }
-                checkContiguous(append, startOffsets[index] + payloadLength);
-                payloadLength = Math.addExact(payloadLength, append.length());
+                checkContiguous(offset, length, startOffsets[index] + payloadLength);
+                payloadLength = Math.addExact(payloadLength, length);
             } else {
-                controls.add(operation);
+                controls.add(LogCodec.readOperation(reader, segmentId));
             }
         }
         payloadPositions[index + 1] = Math.addExact(payloadPositions[index], payloadLength);
@@ -123,17 +127,9 @@ public final class LogHeader {
         return operationCount;
     }
 
-    private static void checkContiguous(AppendData append, long expectedOffset) {
-        checkArgument(
-                append.getEndOffset() > append.offset(),
-                "append at offset %s has invalid length %s",
-                append.offset(),
-                append.length());
-        checkArgument(
-                append.offset() == expectedOffset,
-                "append has offset %s, expected %s",
-                append.offset(),
-                expectedOffset);
+    private static void checkContiguous(long offset, int length, long expectedOffset) {
+        checkArgument(offset + length > offset, "append at offset %s has invalid length %s", offset, length);
+        checkArgument(offset == expectedOffset, "append has offset %s, expected %s", offset, expectedOffset);
     }
 
     /** Returns the encoded body, which the caller must not change. */

@@ -1,5 +1,17 @@
 package io.epochstore.core.write.command;
 
+import java.util.stream.LongStream;
+import java.util.function.LongFunction;
+import java.time.Duration;
+import io.epochstore.core.write.commit.CommitSettings;
+import io.epochstore.core.state.segment.WriterState;
+import io.epochstore.core.state.segment.SegmentState;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.RetainedHeap;
+import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.HeapShare;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -102,6 +114,46 @@ class RowTableTest {
         }
         rows.evict(0, Long.MAX_VALUE);
         assertThat(rows.getSizeBytes()).isZero();
+    }
+
+    @Test
+    void defaultNodeCachesTwoHundredThousandSegmentsAndWritersWithinItsBudget() {
+        long budgetBytes = HeapShare.ROWS.computeBytes(490L << 20);
+        var cache = new CachedRows(
+                0, CommitSettings.DEFAULT.cachedRowCount(), 1, new RowCacheBudget(budgetBytes).openShare(() -> {}));
+        var retention = new RetentionPolicy(Duration.ofDays(730).toMillis(), 0);
+        LongFunction<WriterKey> getWriterKey = segmentId -> new WriterKey(segmentId, segmentId, segmentId);
+
+        long heapBytes = RetainedHeap.measureBytes(() -> {
+            for (long id = 1; id <= 200_000; id++) {
+                var create = new LogOperation.CreateSegment(id, "vehicles/1HGCM82633A" + id, retention, id);
+                cache.segments.put(id, new SegmentState(create), id);
+                cache.writers.put(getWriterKey.apply(id), new WriterState(), id);
+                cache.evictRows(id);
+            }
+        });
+
+        LongStream.rangeClosed(1, 200_000).forEach(id -> {
+            cache.segments.pin(id, 200_001);
+            cache.writers.pin(getWriterKey.apply(id), 200_001);
+        });
+        assertThat(cache.hasUnloadedRows()).isFalse();
+        assertThat(heapBytes).isLessThan(budgetBytes);
+    }
+
+    @Test
+    void scopeThatWasVerifiedForOneSegmentGrantsNothingElse() {
+        var segments = new SegmentRows(0, 10, 1);
+        var granted = new NameScope(List.of("a/"));
+        segments.put(1L, new SegmentState(new LogOperation.CreateSegment(1, "a/x", RetentionPolicy.KEEP_ALL, 0)), 1);
+        segments.put(2L, new SegmentState(new LogOperation.CreateSegment(2, "b/x", RetentionPolicy.KEEP_ALL, 0)), 1);
+        segments.requireRow(1, granted);
+
+        assertThatThrownBy(() -> segments.requireRow(2, granted)).isInstanceOf(ContainerException.class);
+        for (int count = 0; count < 1000; count++) {
+            assertThatThrownBy(() -> segments.requireRow(1, new NameScope(List.of("b/"))))
+                    .isInstanceOf(ContainerException.class);
+        }
     }
 
     /** Uses {@code keyCount} rows in turn, each in a command of its own that commits at once. */

@@ -1,5 +1,10 @@
 package io.epochstore.server.rpc.read;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.protocol.ProtocolLimits;
@@ -36,9 +41,7 @@ final class EventFrameEncoder implements SubscriptionSink {
         for (int position = 0; position < length; position += ProtocolLimits.MAX_READ_RESPONSE_BYTES) {
             int partBytes = Math.min(ProtocolLimits.MAX_READ_RESPONSE_BYTES, length - position);
             PendingFrame frame = addRecord(subscriptionId, offset + position, partBytes, 0);
-            frame.sources.add(source);
-            frame.sourceRanges.add(index + position).add(partBytes);
-            frame.payloadBytes += partBytes;
+            frame.addPayload(source, index + position, partBytes);
             flushIfFull(frame);
         }
     }
@@ -88,11 +91,7 @@ final class EventFrameEncoder implements SubscriptionSink {
 
     private PendingFrame addRecord(long subscriptionId, long offset, int length, int errorBytes) {
         PendingFrame frame = getPendingFrame();
-        if (errorBytes == 0) {
-            frame.checksum.addEvent(subscriptionId, offset, length);
-        }
-        frame.eventCount++;
-        frame.recordWords.add(subscriptionId).add(offset).add(((long) errorBytes << Integer.SIZE) | length);
+        frame.addRecord(subscriptionId, offset, length, errorBytes);
         return frame;
     }
 
@@ -111,19 +110,40 @@ final class EventFrameEncoder implements SubscriptionSink {
     }
 
     private static final class PendingFrame {
-        /** Each record as three 64-bit words. */
-        final ImmutableLongArray.Builder recordWords = ImmutableLongArray.builder(3 * INITIAL_EVENT_CAPACITY);
+        private static final int RECORD_BYTES = FrameFormat.EVENT_RECORD_BYTES;
+        private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-        final List<ByteBuf> sources = new ArrayList<>(INITIAL_EVENT_CAPACITY);
+        byte[] records = new byte[INITIAL_EVENT_CAPACITY * RECORD_BYTES];
 
-        /** An index and a length for each source. */
-        final ImmutableIntArray.Builder sourceRanges = ImmutableIntArray.builder(2 * INITIAL_EVENT_CAPACITY);
+        // One element for each event. Only one with data has a source.
+        @Nullable
+        ByteBuf[] sources = new ByteBuf[INITIAL_EVENT_CAPACITY];
+
+        int[] sourceIndexes = new int[INITIAL_EVENT_CAPACITY];
 
         final ByteArrayOutputStream errors = new ByteArrayOutputStream(0);
-        final ResponseChecksum checksum = new ResponseChecksum();
         final SubscribeResponse.Builder trailer = SubscribeResponse.newBuilder();
         int eventCount;
         int payloadBytes;
+
+        void addRecord(long subscriptionId, long offset, int length, int errorBytes) {
+            if (eventCount == sources.length) {
+                records = Arrays.copyOf(records, 4 * eventCount * RECORD_BYTES);
+                sources = Arrays.copyOf(sources, 4 * eventCount);
+                sourceIndexes = Arrays.copyOf(sourceIndexes, 4 * eventCount);
+            }
+            int position = eventCount++ * RECORD_BYTES;
+            LONG_VIEW.set(records, position, subscriptionId);
+            LONG_VIEW.set(records, position + Long.BYTES, offset);
+            LONG_VIEW.set(records, position + 2 * Long.BYTES, ((long) errorBytes << Integer.SIZE) | length);
+        }
+
+        /** Adds the data of the last record. */
+        void addPayload(ByteBuf source, int index, int length) {
+            sources[eventCount - 1] = source;
+            sourceIndexes[eventCount - 1] = index;
+            payloadBytes += length;
+        }
 
         ByteBuf encode(FrameCall call) {
             int bodyBytes = Integer.BYTES + eventCount * FrameFormat.EVENT_RECORD_BYTES + errors.size() + payloadBytes;
@@ -134,18 +154,37 @@ final class EventFrameEncoder implements SubscriptionSink {
                             .writeIntLE(0)
                     : call.allocateResponse(bodyBytes);
             frame.writeIntLE(eventCount);
-            recordWords.build().forEach(frame::writeLongLE);
-            frame.writeBytes(errors.toByteArray());
-            ImmutableIntArray ranges = sourceRanges.build();
-            for (int index = 0; index < sources.size(); index++) {
-                frame.writeBytes(sources.get(index), ranges.get(2 * index), ranges.get(2 * index + 1));
+            frame.writeBytes(records, 0, eventCount * RECORD_BYTES).writeBytes(errors.toByteArray());
+            for (int index = 0; index < eventCount; index++) {
+                ByteBuf source = sources[index];
+                if (source != null) {
+                    frame.writeBytes(source, sourceIndexes[index], (int) getSizes(index));
+                }
             }
             if (call.acceptsChecksums()) {
+                ResponseChecksum checksum = computeRecordChecksum();
                 // The copy is contiguous and in the processor's cache.
                 checksum.addData(frame, frame.writerIndex() - payloadBytes, payloadBytes);
                 frame.setIntLE(frame.writerIndex() - bodyBytes - Integer.BYTES, checksum.getValue());
             }
             return frame.writeBytes(trailerBytes);
+        }
+
+        /** Returns the size of an event's error in the high half, and the length of its data in the low one. */
+        private long getSizes(int index) {
+            return (long) LONG_VIEW.get(records, index * RECORD_BYTES + 2 * Long.BYTES);
+        }
+
+        /** The record of an event without an error is what {@link ResponseChecksum#addEvent} adds, so a run of them takes one call. */
+        private ResponseChecksum computeRecordChecksum() {
+            var checksum = new ResponseChecksum();
+            for (int firstIndex = 0, index = 0; index <= eventCount; index++) {
+                if (index == eventCount || getSizes(index) >>> Integer.SIZE != 0) {
+                    checksum.addData(ByteBuffer.wrap(records, firstIndex * RECORD_BYTES, (index - firstIndex) * RECORD_BYTES));
+                    firstIndex = index + 1;
+                }
+            }
+            return checksum;
         }
     }
 }
