@@ -1,5 +1,7 @@
 package io.epochstore.core.write.command;
 
+import java.util.function.Supplier;
+import java.util.ArrayList;
 import com.google.common.collect.Maps;
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.ContainerException;
@@ -32,13 +34,26 @@ record RowLoad(
      * fails only the commands that need one of its rows.
      */
     Runnable readRows(EpochContext context, CommittedState state) {
-        List<Runnable> actions = List.of(
-                readRows(context, state, segments, Snapshot::loadSegments),
-                readRows(context, state, writers, Snapshot::loadWriters),
-                readRows(context, state, attributes, AttributeRows::loadAll),
-                readRows(context, state, rules, RuleCache::loadRules),
-                readRows(context, state, names, RowLoad::loadNames));
+        List<Supplier<Runnable>> reads = new ArrayList<>();
+        addRead(reads, context, state, segments, Snapshot::loadSegments);
+        addRead(reads, context, state, writers, Snapshot::loadWriters);
+        addRead(reads, context, state, attributes, AttributeRows::loadAll);
+        addRead(reads, context, state, rules, RuleCache::loadRules);
+        addRead(reads, context, state, names, RowLoad::loadNames);
+        // Each kind of row has its own table blocks, whose GETs would otherwise be serial.
+        List<Runnable> actions = Parallel.map(context.getScheduler(), "load-table-rows", Integer.MAX_VALUE, reads, Supplier::get);
         return () -> actions.forEach(Runnable::run);
+    }
+
+    private static <K, V> void addRead(
+            List<Supplier<Runnable>> reads,
+            EpochContext context,
+            CommittedState state,
+            RowTable.Load<K, V> load,
+            BiFunction<Snapshot, List<K>, Map<K, V>> query) {
+        if (!load.keys().isEmpty()) {
+            reads.add(() -> readRows(context, state, load, query));
+        }
     }
 
     private static <K, V> Runnable readRows(
