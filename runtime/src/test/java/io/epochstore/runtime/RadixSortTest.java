@@ -11,8 +11,7 @@ class RadixSortTest {
     void agreesWithAStableComparisonSort() {
         var random = new SplittableRandom(1);
         for (int trial = 0; trial < 500; trial++) {
-            long mask =
-                    (random.nextLong() & random.nextLong()) >>> random.nextInt(Long.SIZE) << random.nextInt(Long.SIZE);
+            long mask = (random.nextLong() >>> random.nextInt(Long.SIZE)) << random.nextInt(Long.SIZE);
             long[] keys =
                     random.longs(random.nextInt(200)).map(key -> key & mask).toArray();
 

@@ -6,7 +6,6 @@ import static com.google.common.base.Preconditions.checkElementIndex;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.core.format.log.LogOperation.AppendData;
 import io.epochstore.runtime.BinarySearch;
 import java.util.AbstractList;
 import java.util.ArrayList;

@@ -1,7 +1,5 @@
 package io.epochstore.core.write.command;
 
-import java.util.function.Supplier;
-import java.util.ArrayList;
 import com.google.common.collect.Maps;
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.ContainerException;
@@ -16,9 +14,11 @@ import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.state.segment.WriterState;
 import io.epochstore.runtime.Parallel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /** The cached rows that one task loads. Only the actions that it returns, and {@link #installFailure}, change them. */
 record RowLoad(
@@ -41,7 +41,8 @@ record RowLoad(
         addRead(reads, context, state, rules, RuleCache::loadRules);
         addRead(reads, context, state, names, RowLoad::loadNames);
         // Each kind of row has its own table blocks, whose GETs would otherwise be serial.
-        List<Runnable> actions = Parallel.map(context.getScheduler(), "load-table-rows", Integer.MAX_VALUE, reads, Supplier::get);
+        List<Runnable> actions =
+                Parallel.map(context.getScheduler(), "load-table-rows", Integer.MAX_VALUE, reads, Supplier::get);
         return () -> actions.forEach(Runnable::run);
     }
 

@@ -8,7 +8,6 @@ import io.epochstore.core.format.table.Row;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,7 @@ final class SegmentRows extends RowTable<Long, SegmentState> {
     private final RowCodec codec;
 
     /** The ids of the recent scopes. An id is never reused. */
-    private final Map<NameScope, Long> scopeIds = new IdentityHashMap<>();
+    private final IdentityHashMap<NameScope, Long> scopeIds = new IdentityHashMap<>();
 
     private long lastScopeId = UNRESTRICTED_SCOPE_ID;
 

@@ -1,27 +1,27 @@
 package io.epochstore.core.write.command;
 
-import java.util.stream.LongStream;
-import java.util.function.LongFunction;
-import java.time.Duration;
-import io.epochstore.core.write.commit.CommitSettings;
-import io.epochstore.core.state.segment.WriterState;
-import io.epochstore.core.state.segment.SegmentState;
-import io.epochstore.core.format.log.LogOperation;
-import io.epochstore.core.api.WriterKey;
-import io.epochstore.core.api.RetentionPolicy;
-import io.epochstore.core.api.RetainedHeap;
-import io.epochstore.core.api.NameScope;
-import io.epochstore.core.api.HeapShare;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.HeapShare;
+import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.RetainedHeap;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.state.segment.SegmentState;
+import io.epochstore.core.state.segment.WriterState;
+import io.epochstore.core.write.commit.CommitSettings;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RowTableTest {

@@ -1,12 +1,5 @@
 package io.epochstore.server.rpc.read;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import com.google.common.primitives.ImmutableIntArray;
-import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.frame.FrameFormat;
@@ -16,8 +9,11 @@ import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.server.listener.FrameCall;
 import io.netty.buffer.ByteBuf;
 import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
-import java.util.List;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +107,8 @@ final class EventFrameEncoder implements SubscriptionSink {
 
     private static final class PendingFrame {
         private static final int RECORD_BYTES = FrameFormat.EVENT_RECORD_BYTES;
-        private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+        private static final VarHandle LONG_VIEW =
+                MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
         byte[] records = new byte[INITIAL_EVENT_CAPACITY * RECORD_BYTES];
 
@@ -180,7 +177,8 @@ final class EventFrameEncoder implements SubscriptionSink {
             var checksum = new ResponseChecksum();
             for (int firstIndex = 0, index = 0; index <= eventCount; index++) {
                 if (index == eventCount || getSizes(index) >>> Integer.SIZE != 0) {
-                    checksum.addData(ByteBuffer.wrap(records, firstIndex * RECORD_BYTES, (index - firstIndex) * RECORD_BYTES));
+                    checksum.addData(
+                            ByteBuffer.wrap(records, firstIndex * RECORD_BYTES, (index - firstIndex) * RECORD_BYTES));
                     firstIndex = index + 1;
                 }
             }
