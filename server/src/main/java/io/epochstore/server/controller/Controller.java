@@ -284,8 +284,11 @@ final class Controller {
             ContainerHistory history = reports.getHistory(containerId);
             long load = BASE_LOAD_BYTES_PER_SECOND
                     + history.estimateLoad(entry, members.mayHaveBacklog(owner), unserved.contains(owner), nowNanos);
-            boolean movable =
-                    balancing && entry.getServing() && !entry.getPinned() && !history.hasMovedRecently(nowNanos);
+            // Handoffs from a member of reduced weight are slow too, and must not delay the following ones.
+            boolean movable = (balancing || members.hasReducedWeight(owner))
+                    && entry.getServing()
+                    && !entry.getPinned()
+                    && !history.hasMovedRecently(nowNanos);
             placements.add(new ContainerPlacement(
                     containerId, owner, entry.getTarget(), (double) load, movable, entry.getFormatVersion()));
         }

@@ -101,6 +101,10 @@ final class LiveMembers {
         return entries.containsKey(member) ? getEntry(member).getMember().getFormatVersion() : 0;
     }
 
+    boolean hasReducedWeight(long member) {
+        return entries.containsKey(member) && getEntry(member).getWeightReductionPercent() > 0;
+    }
+
     boolean isDraining(long member) {
         return entries.containsKey(member) && getEntry(member).getDraining();
     }

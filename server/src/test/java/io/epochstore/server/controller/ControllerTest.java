@@ -208,6 +208,22 @@ class ControllerTest extends ControllerFixture {
     }
 
     @Test
+    void pauseOfBalancingDoesNotKeepLoadOnSlowMember() {
+        runForSeconds(30);
+        targetState = HostedContainer.State.STATE_UNSPECIFIED;
+        Assignment.Builder next = assignment.toBuilder();
+        next.getContainersBuilder(0).setTarget(3);
+        assignment = next.build();
+        runForSeconds(4);
+        targetState = HostedContainer.State.SERVING;
+
+        probeMillis.put(2L, ProbeResult.Kind.PEER, 1_000L);
+        runForSeconds(2);
+
+        assertThat(countContainers(2)).isLessThan(4);
+    }
+
+    @Test
     void failoverChangesOnlyEntriesOfFailedMember() {
         Assignment before = assignment;
         failures.put(2L, PeerHealth.Missing.REFUSED);
