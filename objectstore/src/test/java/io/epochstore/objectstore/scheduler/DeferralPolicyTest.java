@@ -2,6 +2,7 @@ package io.epochstore.objectstore.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.http.ResponseDeferral;
@@ -9,6 +10,7 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +38,20 @@ class DeferralPolicyTest {
     void delayFollowsTheClassAndTheMedian(RequestClass requestClass, long medianMillis, long expectedMillis) {
         recordAnswers(session, requestClass, medianMillis);
         assertThat(getDelayMillis(createRequest(session, requestClass), noHedges))
+                .isEqualTo(expectedMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 25, 55", "true, 14, 0", "false, 25, 0"})
+    void readOfAnAppendIsDelayedOnlyIfItIsDeferrableAndSlow(
+            boolean deferrable, long medianMillis, long expectedMillis) {
+        Supplier<Request<?>> factory = () -> new Request.Read(session, "key", ByteRange.of(0, 1), 1);
+        recordAnswers(session, RequestClass.APPEND, 50);
+        policy.recordAnswer(
+                new Attempt<>(
+                        RequestTag.callDeferrable(factory), RequestClass.APPEND, 0, false, new ResponseDeferral(0)),
+                Duration.ofMillis(medianMillis).toNanos());
+        assertThat(getDelayMillis(deferrable ? RequestTag.callDeferrable(factory) : factory.get(), noHedges))
                 .isEqualTo(expectedMillis);
     }
 
