@@ -353,7 +353,14 @@ public final class BackupSimulation {
             List<Pin> pins =
                     source.callOwner(containerId, owner -> owner.getPins().listPins());
             require(pins.isEmpty(), "AbandonedPinsExpire: container " + containerId + " has " + pins);
+            source.callOwner(containerId, Container::compactNow);
+            source.callOwner(containerId, Container::collectNow);
+            source.callOwner(containerId, owner -> owner.auditNow(0));
         }
+        List<String> packKeys = site.store.getBackingStore().getObjects().keySet().stream()
+                .filter(key -> key.matches("(source|added).*/pack/.*"))
+                .toList();
+        require(packKeys.isEmpty(), "AbandonedPinsExpire: the packs " + packKeys + " outlast the pins");
     }
 
     /** The restored cluster references chunks again that the later backups of its original have dropped. */

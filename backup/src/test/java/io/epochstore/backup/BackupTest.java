@@ -187,6 +187,32 @@ class BackupTest {
     }
 
     @Test
+    void packsThatABackupHasPinnedAreCollectedAfterItWithoutARequest() {
+        runScenario(fixture -> {
+            TestCluster cluster = fixture.cluster;
+            fixture.segment.appendBytes(10);
+            var release = new CompletableFuture<Void>();
+            fixture.site.store.setFaultInjector(request ->
+                    request.clientName().startsWith("backup") && request.key().matches("source0/.*/table/.*")
+                            ? new StoreFault.Hold(release)
+                            : new StoreFault.None());
+            CompletableFuture<Backup> backup =
+                    fixture.site.environment.scheduler().fork("backup", cluster::createBackup);
+            fixture.site.sleep(Duration.ofSeconds(8));
+            cluster.callOwner(CONTAINER_ID, Container::compactNow);
+            cluster.callOwner(CONTAINER_ID, Container::collectNow);
+            Set<String> keys = fixture.site.getObjects("source0").keySet();
+            assertThat(keys).anyMatch(key -> key.contains("/pack/"));
+
+            release.complete(null);
+            fixture.site.environment.scheduler().await(backup);
+            fixture.site.sleep(Duration.ofMinutes(1));
+
+            assertThat(keys).noneMatch(key -> key.contains("/pack/"));
+        });
+    }
+
+    @Test
     void pruneSweepsTheUploadsOfAnInterruptedBackupAfterTheNextOne() {
         runScenario(fixture -> {
             fixture.appendChunks(10);

@@ -145,11 +145,15 @@ final class TailDispatcher {
         List<LogOperation> controls = section.getControlOperations();
         if (controls.contains(new LogOperation.SealSegment(subscription.segmentId))) {
             completeSubscription(subscription);
-        } else if (controls.stream().anyMatch(LogOperation.DeleteSegment.class::isInstance)) {
-            failSubscription(
-                    subscription,
-                    new ContainerException(
-                            ErrorCode.SEGMENT_NOT_FOUND, "segment " + subscription.segmentId + " was deleted"));
+            return;
+        }
+        for (LogOperation control : controls) {
+            if (control instanceof LogOperation.DeleteSegment deletion) {
+                failSubscription(
+                        subscription,
+                        new ContainerException(
+                                ErrorCode.SEGMENT_NOT_FOUND, "segment '" + deletion.name() + "' was deleted"));
+            }
         }
     }
 
