@@ -97,6 +97,11 @@ The row names the version and not only the history, because a repair cannot see 
 A restored cluster listed its lost+found without the chunks. They are now copied beside the damaged ones, since they need not be intact, and may be dropped as live chunks while they stay listed.
 Copying them was not enough: the restored store lacks the epoch records that prove their offsets, so `repair adopt` made an empty segment. An entry with the reason `NO_SEGMENT` is now that proof.
 
+## Packs that remained after a benchmark
+
+Two runs of `fleet-slice` beside repeated full backups ended with 151 and 308 packs that "remain after compaction". The last backup had outlasted the load, so its pin was in force during the check.
+On real processes, 4 packs stayed after `compact` and `collect` under a slow backup, and were gone 4 s after it without a further command. `BackupTest` and the simulation now require that.
+
 ## A sweep beside a follower
 
 Some attempt is always pending beside a follower, so the sweep never ran. It now keeps the unreferenced chunks of each page with the attempts of that moment, and deletes those that are still unreferenced

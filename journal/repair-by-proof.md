@@ -65,6 +65,20 @@ Each of about 14 attempts recovered the container again, or read the whole corru
 - **Forgetting a truncation.** The start offset of a segment in lost+found came from an obsolete row that the repair did not keep, so the next repair listed truncated bytes. The entries now have it.
 - **Naming a log chunk by its copy.** A second repair that read another copy took the entry for a new one.
 
+## Deleted segments and lost records
+
+**A deleted segment returned although the lost chunk had no row of it.** A chunk of level 0 spans nearly all keys, so its loss made every absent row uncertain, and the bytes of each deleted segment
+in a shared pack went to lost+found. The simulation's checker found it once other changes had rerolled seed 0. An id is never reused, so the absence in an older complete set of chunks proves the deletion:
+one whose counter has passed the id, with all older ones. The first version of that rule would have dropped live bytes, since an import's first counter also covers the segments of its inherited log.
+`RestoredStoreRepairTest` has that case.
+
+Two cases remain, and both end in a suspension that one command resolves.
+
+| Case | What a proof would need | Why it was not built |
+|---|---|---|
+| The lost table chunk had the deletion itself | The deleted ids in each chunk's descriptor, or a second copy of the chunk | Descriptors are repeated in every snapshot and permanent epoch record, and one bulk deletion has 100,000 ids. A limit would leave the case open |
+| Several consecutive journal records are lost | A chain of the checkpoints' log ranges in the table chunks | It proves nothing once a merge in those records has replaced a listed chunk, nor for a last chunk that is lost too. The first repair had such rules, and was wrong in 1 to 2% of simulated cases |
+
 ## The module
 
 The tests and simulations of `core` use `fsck` and `repair`, and Maven forbids a cycle of modules even in the test scope. Moving those tests to the module `repair` would have left `core` with almost none.

@@ -157,6 +157,34 @@ class LostMetadataRepairTest {
         });
     }
 
+    /** The lost chunk spans the row's key, but an older one shows that the row was gone. A shared pack keeps the segment's bytes. */
+    @Test
+    void lossOfATableChunkThatFollowsADeletionRevivesNothing() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Container container = fixture.owner.container();
+            long deletedId = cluster.await(container.createSegment("deleted", RetentionPolicy.KEEP_ALL, 0))
+                    .segmentId();
+            fixture.appendWithNewWriter(deletedId, "bbb");
+            fixture.appendText("aaa");
+            cluster.await(container.checkpointNow());
+            cluster.await(container.deleteSegment(deletedId));
+            cluster.await(container.collectNow());
+            while (cluster.recoverVersion().journal().tables().stream().anyMatch(table -> table.level() == 0)) {
+                fixture.appendText("a");
+                cluster.await(container.checkpointNow());
+                cluster.sleepMillis(2000);
+            }
+            fixture.appendText("a");
+            cluster.await(container.checkpointNow());
+            fixture.owner.process().kill();
+            cluster.recoverVersion().journal().tables().stream()
+                    .filter(table -> table.level() == 0)
+                    .forEach(table -> fixture.damageObject(table.key().format(), InjectedDamage.Kind.DELETE));
+
+            assertThat(fixture.repairOnce().lostAndFound()).isEmpty();
+        });
+    }
+
     /** The lost chunk is not the one with the counters. */
     @Test
     void lossOfOneOutputOfAMergeWithSeveralRecordsIsReported() {

@@ -1,5 +1,6 @@
 package io.epochstore.repair;
 
+import io.epochstore.core.format.layout.Format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -150,6 +151,8 @@ class RecoverableBytesRepairTest {
                 damage.key() instanceof EpochKey || damage.metadata() ? List.of(damage.key()) : List.of());
         Container container = cluster.startServingNode().container();
         cluster.await(container.compactNow());
+        // The lost object may be the last journal record, with the intent of a stored chunk.
+        cluster.await(container.auditNow(Format.FIRST_EPOCH));
         cluster.await(container.collectNow());
         assertThat(cluster.runFsck().problems()).isEmpty();
 

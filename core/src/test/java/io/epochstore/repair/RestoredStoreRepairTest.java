@@ -57,6 +57,25 @@ class RestoredStoreRepairTest {
         });
     }
 
+    /** The history's first table chunk counts the segment's id, although only the inherited log has the segment. */
+    @Test
+    void segmentOfAnImportedLogIsNotTakenForDeletedAfterTheLossOfItsFirstRow() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            long segmentId = cluster.await(fixture.owner.container().createSegment("late", RetentionPolicy.KEEP_ALL, 0))
+                    .segmentId();
+            fixture.appendWithNewWriter(segmentId, "bbb");
+            importConsistentCopy(fixture);
+            cluster.await(fixture.owner.container().checkpointNow());
+            fixture.owner.process().kill();
+            long epoch = cluster.recoverVersion().journal().epoch();
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/E" + epoch + "/table/"));
+
+            assertThat(fixture.repairOnce().lostAndFound())
+                    .extracting(FsckReport.LostAndFoundEntry::storedId)
+                    .contains(segmentId);
+        });
+    }
+
     /** The restored metadata marks the pack, and the backups lack the output of its compaction. */
     @Test
     void markedChunkReplacesAMissingOneAndIsDeletedAfterTheRelease() {

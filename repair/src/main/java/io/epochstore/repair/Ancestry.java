@@ -99,6 +99,14 @@ final class Ancestry {
         return firstEpoch;
     }
 
+    /** Returns the first serial of the current history, or {@link Long#MAX_VALUE} if the record that states it is damaged. */
+    long getMaxFirstSerial() {
+        if (firstEpoch == Format.FIRST_EPOCH) {
+            return 0;
+        }
+        return inheritances.isEmpty() ? Long.MAX_VALUE : inheritances.getFirst().history().firstSerial();
+    }
+
     /** Returns the record of {@code epoch}, unless it is damaged or terminal. */
     Optional<EpochRecord> findRecord(long epoch) {
         return Optional.ofNullable(records.get(epoch)).filter(found -> !found.isTerminal());

@@ -75,7 +75,7 @@ final class Rebuild {
                 || survey.log().getEntries().stream().anyMatch(SurvivingLog.Lost.class::isInstance);
         tables = new SurvivingTables(
                 context,
-                survey.journal(),
+                survey,
                 survey.inventory().streamKeys(TableKey.class).filter(this::isUsable),
                 outdated);
         output = writer.startTables();

@@ -44,6 +44,7 @@ final class RepairContext {
 
     private final RetiredChunks retiredChunks;
     private final AbsenceRecorder absences;
+    private final ListingPrefetcher listings;
     private final ContainerStore store;
     private final Environment environment;
     private final boolean dryRun;
@@ -66,11 +67,12 @@ final class RepairContext {
             Predicate<String> routesToContainer) {
         retiredChunks = new RetiredChunks(store, retiredBuckets);
         absences = new AbsenceRecorder(retiredChunks);
+        listings = new ListingPrefetcher(absences, environment.scheduler());
         var rereader = new BackoffRereader(environment, confirmedKeys::contains, failure -> {
             confirmedKeys.add(failure.getKey());
             absences.confirmAbsence(failure.getKey());
         });
-        this.store = new ContainerStore(absences, store.buckets(), store.clusterId(), store.containerId(), rereader);
+        this.store = new ContainerStore(listings, store.buckets(), store.clusterId(), store.containerId(), rereader);
         this.environment = environment;
         this.dryRun = dryRun;
         this.progress = progress;
@@ -228,6 +230,11 @@ final class RepairContext {
         listKeys(getParentPrefix(key.format()), action);
     }
 
+    /** See {@link ListingPrefetcher#runWithPrefetch}. */
+    <T> T runWithListings(List<String> prefixes, Supplier<T> step) {
+        return listings.runWithPrefetch(prefixes, step);
+    }
+
     /** Excludes all earlier GETs from {@link #verifyAbsences}. */
     void clearAbsences() {
         absences.clearKeys();
@@ -288,7 +295,7 @@ final class RepairContext {
         return listedKeys;
     }
 
-    private static String getParentPrefix(String key) {
+    static String getParentPrefix(String key) {
         return key.substring(0, key.lastIndexOf('/') + 1);
     }
 

@@ -32,9 +32,6 @@ final class SegmentDrafts {
     /** The latest lost object that may have held operations. */
     private @Nullable ChunkKey operationLossCause;
 
-    /** The listed table chunks had a row for each existing segment with a lower serial. */
-    private long listedSerialLimit;
-
     SegmentDrafts(SurvivingTables tables, LongPredicate hasLostAndFoundEntry) {
         this.tables = tables;
         this.hasLostAndFoundEntry = hasLostAndFoundEntry;
@@ -57,14 +54,9 @@ final class SegmentDrafts {
         return segments.values().stream().filter(SegmentDraft::isLive).toList();
     }
 
-    void setListedSerialLimit(long nextSerial) {
-        listedSerialLimit = nextSerial;
-    }
-
-    /** Returns whether the proved journal version knew of {@code segmentId}, and no lost block can have held a row of it. */
+    /** Returns whether {@code segmentId} is deleted unless a listed chunk has its row. */
     boolean isCoveredByListedChunks(long segmentId) {
-        return segmentId / Format.MAX_CONTAINERS < listedSerialLimit
-                && findRowLossCause(segmentId).isEmpty();
+        return tables.coversSegment(Table.SEGMENTS, segmentId);
     }
 
     /** A segment id is never reused, so either a stored deletion proves this, or complete tables without a row. */
@@ -73,8 +65,7 @@ final class SegmentDrafts {
                 .map(SegmentDraft::isPurged)
                 .orElseGet(() -> isCoveredByListedChunks(segmentId)
                         && !hasLostAndFoundEntry.test(segmentId)
-                        && tables.findLossCause(Table.LOST_AND_FOUND.encodeKey(segmentId))
-                                .isEmpty());
+                        && tables.coversSegment(Table.LOST_AND_FOUND, segmentId));
     }
 
     /** Adds the segment of the table entry {@code rows}. */

@@ -1,5 +1,12 @@
 package io.epochstore.repair;
 
+import java.util.stream.Stream;
+import java.util.List;
+import io.epochstore.core.format.layout.HistoryRecords;
+import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.ProgressKey;
+import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.recovery.CollectedJournal;
@@ -30,6 +37,16 @@ record Survey(
      * @param endedEpoch the last epoch that a takeover would find; a foreign copy may have objects of later ones
      */
     static Survey read(RepairContext context, long endedEpoch, boolean isImport) {
+        int containerId = context.getContainerId();
+        return context.runWithListings(
+                List.of(
+                        RepairContext.getParentPrefix(new EpochKey(containerId, 0).format()),
+                        ChunkKey.formatContainerPrefix(containerId),
+                        HistoryRecords.formatPrefix(containerId)),
+                () -> readObjects(context, endedEpoch, isImport));
+    }
+
+    private static Survey readObjects(RepairContext context, long endedEpoch, boolean isImport) {
         long startMillis = readTimeMillis(context);
         Map<Long, EpochRecord> records = Ancestry.readRecords(context);
         Predicate<ChunkKey> hasTerminalRecord = key -> Optional.ofNullable(records.get(key.epoch()))
@@ -47,6 +64,15 @@ record Survey(
                 .filter(epoch -> Format.isSameHistory(epoch, endedEpoch))
                 .reduce(Math.max(Format.FIRST_EPOCH, endedEpoch), Math::max);
         var ancestry = new Ancestry(context, records, latestEpoch, isImport);
+        int containerId = context.getContainerId();
+        List<String> slotPrefixes = Stream.of(
+                        new JournalKey(containerId, latestEpoch, 0, ChunkKey.HASHED),
+                        new ProgressKey(containerId, latestEpoch, 0, ChunkKey.HASHED),
+                        new LogKey(containerId, latestEpoch, 0))
+                .map(key -> RepairContext.getParentPrefix(key.format()))
+                .toList();
+        // Only the ended epoch is fenced already, so only its listings may precede the seals.
+        return context.runWithListings(latestEpoch == endedEpoch ? slotPrefixes : List.of(), () -> {
         var journal = new SurvivingJournal(context, ancestry, inventory);
         var log = new SurvivingLog(context, journal, ancestry, inventory);
         // The end of the history has already fenced one epoch.
@@ -57,6 +83,7 @@ record Survey(
                 log,
                 journal.getEpochs().equals(Set.of(endedEpoch)) ? startMillis : readTimeMillis(context),
                 isImport);
+        });
     }
 
     private static long readTimeMillis(RepairContext context) {

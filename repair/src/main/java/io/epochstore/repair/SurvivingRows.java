@@ -281,15 +281,8 @@ final class SurvivingRows {
         long code = Table.decodeField(entry.getKey(), 0);
         long maxValue =
                 entry.streamValues().mapToLong(codec::decodeNumber).max().orElse(0);
-        long listedValue = entry.versions().stream()
-                .filter(version -> version.status() == SurvivingTables.Status.LISTED
-                        && !version.row().isTombstone())
-                .mapToLong(version -> codec.decodeNumber(version.row()))
-                .max()
-                .orElse(0);
         if (code == Counter.NEXT_SERIAL.getCode()) {
             nextSerial = Math.max(nextSerial, maxValue);
-            segments.setListedSerialLimit(listedValue);
         } else if (code == Counter.LAST_COMMIT_TIME.getCode()) {
             lastCommitTimeMillis = maxValue;
         } else if (code == Counter.RULES_VERSION.getCode()) {

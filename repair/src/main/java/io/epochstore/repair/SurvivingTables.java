@@ -1,5 +1,6 @@
 package io.epochstore.repair;
 
+import io.epochstore.core.format.layout.Format;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
@@ -105,9 +106,9 @@ final class SurvivingTables {
     /** Among listed chunks, the one with the lower {@code age} takes precedence. */
     private record Candidate(TableKey key, Status status, int age, KeyRange bounds) {}
 
-    /** A chunk with at least one verified row. {@code checkpointEnd} is its {@link Counter#CHECKPOINT_END}, or 0. */
+    /** A chunk with at least one verified row. A counter that it lacks is 0. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared, and the key is never modified.
-    private record Source(Candidate chunk, byte[] firstKey, int lostBlockCount, long checkpointEnd) {}
+    private record Source(Candidate chunk, byte[] firstKey, int lostBlockCount, long checkpointEnd, long nextSerial) {}
 
     private record LostRange(ChunkKey cause, int age, KeyRange keys) {}
 
@@ -125,19 +126,25 @@ final class SurvivingTables {
 
     private final RepairContext context;
     private final boolean outdated;
+    private final long firstSerial;
     private final PinnedVersion provedVersion;
     private final MetadataView provedRows;
     private final List<Source> sources = new ArrayList<>();
     private final List<LostRange> lostRanges = new ArrayList<>();
+
+    /** The listed chunks that have {@link Counter#NEXT_SERIAL}. */
+    private final List<Source> counterSources;
 
     /**
      * Verifies the listed chunks, and reads {@code storedKeys}, which must all be of the current history.
      *
      * @param outdated whether lost journal records or log chunks may have changed any row since the proved version
      */
-    SurvivingTables(RepairContext context, SurvivingJournal journal, Stream<TableKey> storedKeys, boolean outdated) {
+    SurvivingTables(RepairContext context, Survey survey, Stream<TableKey> storedKeys, boolean outdated) {
         this.context = context;
         this.outdated = outdated;
+        firstSerial = survey.ancestry().getMaxFirstSerial();
+        SurvivingJournal journal = survey.journal();
         JournalState version = journal.getVersion();
         provedVersion = PinnedVersion.of(version);
         provedRows = new MetadataView(
@@ -172,6 +179,9 @@ final class SurvivingTables {
             inspection.source().ifPresent(sources::add);
             lostRanges.addAll(inspection.lostRanges());
         }
+        counterSources = sources.stream()
+                .filter(source -> source.chunk().status() == Status.LISTED && source.nextSerial() > 0)
+                .toList();
     }
 
     /** Returns whether lost journal records or log chunks may have changed any row. */
@@ -195,6 +205,29 @@ final class SurvivingTables {
     boolean hasCheckpointAfter(long epoch, long logOffset) {
         long position = LogPositions.computePosition(epoch, logOffset);
         return sources.stream().anyMatch(source -> LogPositions.isAfter(source.checkpointEnd(), position));
+    }
+
+    /**
+     * Returns whether the listed chunks have a row of {@code segmentId} in {@code table}, if it had one at some checkpoint after its
+     * creation. A chunk whose counter has passed the id forms such a checkpoint with all older chunks, so newer ones may be lost.
+     * Levels above 0 count as one, since their chunks descend separately.
+     */
+    boolean coversSegment(Table table, long segmentId) {
+        byte[] prefix = table.encodeKey(segmentId);
+        int maxLostAge = lostRanges.stream()
+                .filter(lost -> lost.keys().overlapsPrefix(prefix))
+                .mapToInt(LostRange::age)
+                .max()
+                .orElse(Integer.MIN_VALUE);
+        return counterSources.stream()
+                .filter(source -> source.nextSerial() > segmentId / Format.MAX_CONTAINERS)
+                .anyMatch(source -> maxLostAge == Integer.MIN_VALUE
+                        || (Math.min(source.chunk().age(), 1) > maxLostAge && hasCheckpointedCounter(source)));
+    }
+
+    /** The counter with which a history begins also covers the segments of its inherited log, whose rows follow in newer chunks. */
+    private boolean hasCheckpointedCounter(Source source) {
+        return source.checkpointEnd() != 0 && source.nextSerial() > firstSerial;
     }
 
     /** Returns a damaged listed chunk that may have held a row whose key starts with {@code prefix}. */
@@ -281,15 +314,15 @@ final class SurvivingTables {
         return new Inspection(
                 content.filter(found -> found.iterateRows().hasNext())
                         .map(found -> new Source(
-                                chunk, found.iterateRows().next().getKey(), lost.size(), findCheckpointEnd(found))),
+                                chunk, found.iterateRows().next().getKey(), lost.size(), findCounter(found, Counter.CHECKPOINT_END), findCounter(found, Counter.NEXT_SERIAL))),
                 lost.stream()
                         .filter(_ -> listed)
                         .map(keys -> new LostRange(chunk.key(), chunk.age(), keys))
                         .toList());
     }
 
-    private long findCheckpointEnd(SalvagedChunk content) {
-        byte[] key = Table.COUNTERS.encodeKey(Counter.CHECKPOINT_END.getCode());
+    private long findCounter(SalvagedChunk content, Counter counter) {
+        byte[] key = Table.COUNTERS.encodeKey(counter.getCode());
         return Streams.stream(content.iterateRows())
                 .takeWhile(row -> Arrays.compareUnsigned(row.getKey(), key) <= 0)
                 .filter(row -> Arrays.equals(row.getKey(), key) && !row.isTombstone())

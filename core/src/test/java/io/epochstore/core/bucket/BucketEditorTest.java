@@ -211,6 +211,18 @@ class BucketEditorTest {
             assertThatThrownBy(() -> fixture.editor.relocateBucket(1, "added@copy", true, () -> {}))
                     .hasMessageContaining("may be using");
 
+            // A running node refuses the command's request for the store.
+            var ensembles = new EnsembleRecords(fixture.openBucket("format0"), fixture.cluster.clusterId());
+            ensembles.createIfAbsent(1, new EnsembleRecord(1, /* granted= */ true, "node"));
+            var _ = fixture.scheduler.forkAction("node", () -> {
+                while (ensembles.readRecord(2).isEmpty()) {
+                    fixture.scheduler.sleep(Duration.ofSeconds(2));
+                }
+                ensembles.createIfAbsent(3, new EnsembleRecord(1, /* granted= */ true, "node"));
+            });
+            assertThatThrownBy(() -> fixture.editor.relocateBucket(1, "added@new", true, () -> {}))
+                    .hasMessageContaining("may be using");
+
             fixture.editor.relocateBucket(1, "added@new", true, () -> {});
             fixture.editor.relocateBucket(1, "added@new", true, () -> {});
 

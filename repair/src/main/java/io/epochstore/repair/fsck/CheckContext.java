@@ -101,20 +101,19 @@ record CheckContext(
     }
 
     private <T> List<Failure<T>> findFailures(int concurrency, List<T> items, ToLongFunction<T> verifier) {
-        List<Failure<T>> failures = Parallel.map(
+        return Parallel.map(
                         environment.scheduler(), "fsck-object", concurrency, items, item -> tryVerify(item, verifier))
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();
-        if (!failures.isEmpty()) {
-            // An operator may have retired the bucket since the check began.
-            inspector.getStore().buckets().loadRecord();
-        }
-        return failures;
     }
 
     /** After an absence this costs a recovery, which is too slow for every reread. */
     private <T> List<Failure<T>> selectReferenced(List<Failure<T>> failures, BiPredicate<Version, T> isReferenced) {
+        if (!failures.isEmpty()) {
+            // An operator may have retired the bucket since the check began.
+            inspector.getStore().buckets().loadRecord();
+        }
         if (failures.stream().anyMatch(failure -> failure.exception().isMissing())) {
             inspector.refreshVersion();
         }

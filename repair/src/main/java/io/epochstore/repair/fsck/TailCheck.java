@@ -25,9 +25,12 @@ record TailCheck(CheckContext context) {
         if (inspector.getVersion().journal().epoch() < Format.FIRST_EPOCH) {
             return;
         }
-        verifyOpenEnd(ContainerInspector.Version::getJournalEnd);
-        verifyOpenEnd(ContainerInspector.Version::getLogEnd);
         ContainerStore store = inspector.getStore();
+        ContainerInspector.Version version = inspector.getVersion();
+        List<List<SystemChunkKey>> listings = context.mapInParallel(
+                List.of(version.getJournalEnd(), version.getLogEnd()), end -> LossProof.listSlotsAbove(store, end));
+        verifyOpenEnd(ContainerInspector.Version::getJournalEnd, listings.getFirst());
+        verifyOpenEnd(ContainerInspector.Version::getLogEnd, listings.getLast());
         List<SystemChunkKey> ends =
                 context.mapInParallel(selectSupersededEpochs(), epoch -> SupersededEpoch.read(store, epoch)).stream()
                         .flatMap(Optional::stream)
@@ -39,10 +42,9 @@ record TailCheck(CheckContext context) {
     }
 
     /** The owner may be writing, so a listed slot counts only against an end that is recovered after the listing. */
-    private void verifyOpenEnd(Function<ContainerInspector.Version, SystemChunkKey> getEnd) {
+    private void verifyOpenEnd(Function<ContainerInspector.Version, SystemChunkKey> getEnd, List<SystemChunkKey> slots) {
         ContainerInspector inspector = context.inspector();
         ContainerStore store = inspector.getStore();
-        List<SystemChunkKey> slots = LossProof.listSlotsAbove(store, getEnd.apply(inspector.getVersion()));
         if (slots.isEmpty()) {
             return;
         }

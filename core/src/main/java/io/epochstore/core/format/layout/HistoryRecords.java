@@ -29,7 +29,11 @@ public final class HistoryRecords {
     public HistoryRecords(ContainerStore store) {
         this.store = store;
         records = new NumberedRecords(
-                store.objects(), store.clusterId(), ObjectKind.HISTORY, KEY_PREFIX + "c" + store.containerId() + "/V");
+                store.objects(), store.clusterId(), ObjectKind.HISTORY, formatPrefix(store.containerId()) + "V");
+    }
+
+    public static String formatPrefix(int containerId) {
+        return KEY_PREFIX + "c" + containerId + "/";
     }
 
     /** Returns the keys of which one exists if there is any record, even after the loss of an object. */
