@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds one backup to a repository. {@code model/backup.pml} models the protocol. One task calls {@link #createBackup}. */
 public final class BackupCreator {
-    /** The containers share the copier's budget, so this only has to hide the latency of their table reads. */
-    static final int MAX_CONCURRENT_CONTAINERS = 16;
+    /** The containers share the copier's budget, so this only has to hide the latency of their metadata requests. */
+    static final int MAX_CONCURRENT_CONTAINERS = 64;
 
     /** How often another process may publish a backup first. */
     private static final int MAX_CONFLICTS = 8;

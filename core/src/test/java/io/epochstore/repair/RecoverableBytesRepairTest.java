@@ -1,6 +1,5 @@
 package io.epochstore.repair;
 
-import io.epochstore.core.format.layout.Format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -14,6 +13,7 @@ import io.epochstore.core.api.RemovalStore;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -104,7 +104,9 @@ final class Ancestry {
         if (firstEpoch == Format.FIRST_EPOCH) {
             return 0;
         }
-        return inheritances.isEmpty() ? Long.MAX_VALUE : inheritances.getFirst().history().firstSerial();
+        return inheritances.isEmpty()
+                ? Long.MAX_VALUE
+                : inheritances.getFirst().history().firstSerial();
     }
 
     /** Returns the record of {@code epoch}, unless it is damaged or terminal. */

@@ -23,8 +23,8 @@ final class ListingPrefetcher extends ForwardingObjectStore {
 
     /** Runs {@code step}, whose first listing of each of {@code prefixes} may show the store as of this call. No later listing does. */
     <T> T runWithPrefetch(List<String> prefixes, Supplier<T> step) {
-        prefixes.forEach(
-                prefix -> firstPages.put(prefix, scheduler.fork("prefetch-listing", () -> delegate.list(prefix, null))));
+        prefixes.forEach(prefix ->
+                firstPages.put(prefix, scheduler.fork("prefetch-listing", () -> delegate.list(prefix, null))));
         try {
             return step.get();
         } finally {

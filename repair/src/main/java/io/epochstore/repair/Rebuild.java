@@ -74,10 +74,7 @@ final class Rebuild {
         boolean outdated = tailLossCause.isPresent()
                 || survey.log().getEntries().stream().anyMatch(SurvivingLog.Lost.class::isInstance);
         tables = new SurvivingTables(
-                context,
-                survey,
-                survey.inventory().streamKeys(TableKey.class).filter(this::isUsable),
-                outdated);
+                context, survey, survey.inventory().streamKeys(TableKey.class).filter(this::isUsable), outdated);
         output = writer.startTables();
         segments = new SegmentDrafts(tables, lostAndFound::hasStoredRow);
         rows = new SurvivingRows(context, tables, segments, lostAndFound, output);

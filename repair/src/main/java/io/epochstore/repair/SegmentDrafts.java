@@ -1,7 +1,6 @@
 package io.epochstore.repair;
 
 import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Table;
 import java.util.Collection;

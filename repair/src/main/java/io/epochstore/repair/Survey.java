@@ -1,22 +1,22 @@
 package io.epochstore.repair;
 
-import java.util.stream.Stream;
-import java.util.List;
-import io.epochstore.core.format.layout.HistoryRecords;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.EpochKey;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.HistoryRecords;
+import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.ProgressKey;
-import io.epochstore.core.format.layout.JournalKey;
-import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.recovery.CollectedJournal;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.LossProof;
 import io.epochstore.core.state.segment.CommitTimeBound;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What the store holds of a container whose owners are fenced. Immutable.
@@ -73,16 +73,16 @@ record Survey(
                 .toList();
         // Only the ended epoch is fenced already, so only its listings may precede the seals.
         return context.runWithListings(latestEpoch == endedEpoch ? slotPrefixes : List.of(), () -> {
-        var journal = new SurvivingJournal(context, ancestry, inventory);
-        var log = new SurvivingLog(context, journal, ancestry, inventory);
-        // The end of the history has already fenced one epoch.
-        return new Survey(
-                inventory,
-                ancestry,
-                journal,
-                log,
-                journal.getEpochs().equals(Set.of(endedEpoch)) ? startMillis : readTimeMillis(context),
-                isImport);
+            var journal = new SurvivingJournal(context, ancestry, inventory);
+            var log = new SurvivingLog(context, journal, ancestry, inventory);
+            // The end of the history has already fenced one epoch.
+            return new Survey(
+                    inventory,
+                    ancestry,
+                    journal,
+                    log,
+                    journal.getEpochs().equals(Set.of(endedEpoch)) ? startMillis : readTimeMillis(context),
+                    isImport);
         });
     }
 

@@ -1,6 +1,5 @@
 package io.epochstore.repair;
 
-import io.epochstore.core.format.layout.Format;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractIterator;
@@ -10,6 +9,7 @@ import com.google.common.collect.Streams;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.Counter;
@@ -314,7 +314,11 @@ final class SurvivingTables {
         return new Inspection(
                 content.filter(found -> found.iterateRows().hasNext())
                         .map(found -> new Source(
-                                chunk, found.iterateRows().next().getKey(), lost.size(), findCounter(found, Counter.CHECKPOINT_END), findCounter(found, Counter.NEXT_SERIAL))),
+                                chunk,
+                                found.iterateRows().next().getKey(),
+                                lost.size(),
+                                findCounter(found, Counter.CHECKPOINT_END),
+                                findCounter(found, Counter.NEXT_SERIAL))),
                 lost.stream()
                         .filter(_ -> listed)
                         .map(keys -> new LostRange(chunk.key(), chunk.age(), keys))

@@ -112,7 +112,10 @@ class TailTest {
             cluster.await(container.deleteSegment(second.segmentId()));
             assertThat(listener.finalEvents).hasSize(2).first().isEqualTo(new EndOfSegment(1, 3));
             assertThat(listener.finalEvents.getLast()).extracting("code").isEqualTo(ErrorCode.SEGMENT_NOT_FOUND);
-            assertThat(listener.finalEvents.getLast()).extracting("message").asString().matches("segment '.+' was deleted");
+            assertThat(listener.finalEvents.getLast())
+                    .extracting("message")
+                    .asString()
+                    .matches("segment '.+' was deleted");
         });
     }
 

@@ -42,7 +42,8 @@ record TailCheck(CheckContext context) {
     }
 
     /** The owner may be writing, so a listed slot counts only against an end that is recovered after the listing. */
-    private void verifyOpenEnd(Function<ContainerInspector.Version, SystemChunkKey> getEnd, List<SystemChunkKey> slots) {
+    private void verifyOpenEnd(
+            Function<ContainerInspector.Version, SystemChunkKey> getEnd, List<SystemChunkKey> slots) {
         ContainerInspector inspector = context.inspector();
         ContainerStore store = inspector.getStore();
         if (slots.isEmpty()) {
