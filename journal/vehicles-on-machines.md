@@ -52,3 +52,32 @@ group, and a generator's p99 of a second was 0.5 to 7 s.
 The pool closed another event loop's idle connection to open one on the caller's loop. With one bucket and one active loop, as on every benchmark on one machine, that is rare. With 22 buckets, each pool
 has a few connections, and they are mostly on another loop. Each such PUT paid a handshake and TCP's slow start, which loopback hides, and which would include a TLS handshake on S3.
 Each loop now keeps its own connections, and borrows from 64 on. Nothing is replaced.
+
+## Run 3, at 29491dd9
+
+This commit limits the load of a saturated node, has one transfer limit for all buckets, spreads checkpoints in time and keeps its connections. The machines were new, and I took the best 15 of 20 and 44 of 56
+after 20 s of traffic between all. That predicted steal better than spinning had, but the pool was busier: the median machine had 17%.
+
+Until the zone was cut off, one generator's worst p99 of a second was 8.7 s, against 26 s in run 1. **Then the cluster collapsed for 170 s**, with a p99 of 100 s. A generator with 48% steal ran out of heap,
+and its requests timed out, so there is no report.
+
+- All survivors were overloaded, and the new rule failed their containers over in circles: 821 takeovers and 657 handoffs. It measured healthy nodes in the seconds after they had received containers, and cut them to 10 to 30%.
+- With over 35,000 subscriptions, a default node's budget for calls was full. It answered 12,000 to 16,000 `OVERLOADED` a second, with all four loops busy, and its ingest fell from 135 to 40 MB/s.
+- One node ingested 100 to 130 MB/s while it made 3,000 small GETs a second, and 235 MB/s once they had ended.
+
+## Run 4: the same with 6,000 MB nodes
+
+The refusals were gone, and the circles were not. The p99 reached 72 s. I counted the GETs that one of 18 emulators received in 15 s:
+
+| Seconds | Log, small | Log, 1 MB | Pack, small | Pack, 1 MB | Tables |
+|---|---:|---:|---:|---:|---:|
+| 30 to 45, after a kill | 3,641 | 328 | 2,201 | 299 | 100 |
+| 195 to 210, after the zone's return | 9,320 | 504 | 7,648 | 429 | 123 |
+
+**A move costs about 4,700 small GETs and 500 MB of large ones.** Most of that is the checker: it rereads the 20 s around each takeover, in 1,000 separate segments. So moves cause the saturation that
+causes moves. I had guessed cold table rows, which are under 2% of the requests.
+
+I considered loading inherited log chunks into the page cache at their first miss, and did not build it. Nine containers have 400 MB of them, which a default cache of 150 MB would reload many times, and the
+page loads already equal the ingest in bytes. The cheaper remedies are fewer moves, and reads that yield to commits.
+
+**These machines cannot carry the peak without a zone.** Ten nodes must then send 4.8 GB/s. The five good ones reached 600 to 750 MB/s, where their tunnel's process has a full core, and the others 240.

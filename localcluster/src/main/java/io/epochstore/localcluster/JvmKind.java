@@ -5,11 +5,15 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Selects the JVM options and class path of a child process, as {@code bin/epochstore} does for its own. */
 enum JvmKind {
     NODE("conf/node.jvm-options", "epochstore.nodeAotOption"),
     TOOL("conf/tool.jvm-options", "epochstore.toolAotOption");
+
+    /** The launcher sets this system property to the options for {@code EPOCHSTORE_MEMORY_MB}, separated by spaces. */
+    private static final String NODE_MEMORY_PROPERTY = "epochstore.nodeMemoryOptions";
 
     private final String optionsFile;
 
@@ -35,8 +39,11 @@ enum JvmKind {
     }
 
     List<String> resolveOptions(Path home) {
-        String fileOption = "@" + home.resolve(optionsFile);
-        String aotOption = System.getProperty(aotProperty, "");
-        return aotOption.isEmpty() ? List.of(fileOption) : List.of(fileOption, aotOption);
+        String memoryOptions = this == NODE ? System.getProperty(NODE_MEMORY_PROPERTY, "") : "";
+        return Stream.concat(
+                        Stream.of("@" + home.resolve(optionsFile), System.getProperty(aotProperty, "")),
+                        Splitter.on(' ').splitToStream(memoryOptions))
+                .filter(option -> !option.isEmpty())
+                .toList();
     }
 }
