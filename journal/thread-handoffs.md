@@ -89,7 +89,7 @@ Each cell has two runs in the same setting; compare within a group. *Long* train
 None was adopted: the best gains about the noise, for a longer training and start. About half of the methods that a node compiles in the window belong to lambda classes, which were compiled as if the cache had no profile of them.
 
 **The queue of eager compilation is quadratic.** A node submits about 8,000 methods at once, and the compiler scans the queue for each. That scan was the largest single function in a profile of `saturation`, whose window opens early.
-Any `CompileCommand` option that we tried made it worse: a threshold for lambda classes left up to 15 s of compilation in the window. A compiler directive that makes C1 synchronous cut the start from 32.6 to 23.8 CPU-seconds
+A `CompileCommand` that lowered the thresholds of lambda classes added up to 15 s to the window, probably because the scan then matches its pattern. A compiler directive that makes C1 synchronous cut the start from 32.6 to 23.8 CPU-seconds
 in one local pair. It was not adopted, because an event loop would then wait for each compilation during its first takeovers, which was not measured.
 
 ## Not built
