@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TransactionConnectionTest {
     private static final String PATH = "/epochstore/position";
     private static final ZooKeeperSecurity OWNER = new ZooKeeperSecurity(null, "owner:password");

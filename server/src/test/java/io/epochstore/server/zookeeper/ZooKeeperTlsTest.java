@@ -79,7 +79,7 @@ class ZooKeeperTlsTest {
     }
 
     @Test
-    @Timeout(60)
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void frequentWritesGetATlsConnectionOfTheirOwn() throws Exception {
         var security = new ZooKeeperSecurity(issueIdentity("client", oldAuthority, HOST), null);
         try (var eventLoops = new EventLoopPool("test-loop", 1);
