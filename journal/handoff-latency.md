@@ -132,3 +132,19 @@ it cannot be much below the steady p99, which the commit interval of 140 ms deci
 
 `hot-container` stalled for 7.2 and 7.6 s at a load average above 70, although its grant and confirmation took 250 ms: the new owner ingested only about 300 of
 400 MB/s. One run of e1a485d without an AOT cache stalled for 9.2 s, so these runs say little about the handoff.
+
+## Ticks and table rows
+
+These changes follow from the code. No idle machine was available, so **their gain is not measured**.
+
+| Step of a stall | Store round trips | Change |
+|---|---:|---|
+| An append waits in the owner's socket for the next tick, and is then refused | 0, up to 160 ms | The socket is read every 10 ms, so the owner commits it |
+| The owner's last commits | 1 | Their responses are read every 10 ms, instead of up to 130 ms after the request |
+| The epoch record; journal slot 1 and the witness | 2 | |
+| The resent append waits in the target's socket for its tick | 0, up to 160 ms | As in the first row |
+| The rows of the first appends | 0, or 1 to 2 beyond the prefetch | The prefetch covers 16,384 rows of a table instead of 4,096, and the claim does not scan them again |
+| The first commit | 1 | |
+
+`HandoffWarmUpTest` blocks all table requests after the prefetch of 1,000 segments with 2,000 active writers. The appends already committed before the change, but not with 9,000 idle writers between the active ones.
+On separate machines before the change, a quiet handoff took 500 to 700 ms for its prefetch, during which the owner serves, 130 to 270 ms until the grant, and 90 to 110 ms more until it served.

@@ -29,6 +29,18 @@ acted: when the live log is full. The second store probe costs $0.09 a node and 
   until a container has moved, and two tests require different results for them. Deleting it once made [a bug](bug-unreachable-node-keeps-containers.md).
 - **The backoff.** It is only a minimum: no exclusion ends before the probes succeed. Without it, an idle node whose fault needs load would return after 9 s instead of 40 s.
 
+## Size
+
+| `server/controller` | 0.2.0 | Before | With this and [measured capacity](measured-capacity.md) |
+|---|---:|---:|---:|
+| Rules that take containers from a live node | 8 | 9 | 9 |
+| Kinds of trial move | 4 | 4 | 1 |
+| `Timer` fields | 11 | 10 | 10 |
+| `Duration` constants | 20 | 16 | 16 |
+| Lines | 2,150 | 2,500 | CONTROLLER_LINES |
+
+The rule for overdue checkpoints is gone, and the one for saturation is new. `server/health` has HEALTH_LINES lines and 12 durations, instead of 686 and 7. The code thus grew again.
+
 ## Wrong guess
 
 A node without containers in a backoff was taken to have just returned from a failure, so its probes were ignored. The trial's verdict had hidden that, because it excluded the node first.

@@ -258,7 +258,8 @@ final class Controller {
 
     private void placeContainers(Assignment.Builder next, LiveMembers members, Observation cluster) {
         List<ContainerPlacement> current = createPlacements(next, members, cluster);
-        for (ContainerPlacement placement : Placement.planPlacement(current, settledPlacements)) {
+        for (ContainerPlacement placement :
+                Placement.planPlacement(current, settledPlacements, members.selectSpareMembers(next))) {
             ContainerEntry.Builder entry = next.getContainersBuilder(placement.containerId());
             // A failed target may have fenced the owner and drawn its clients away, so the owner must reopen.
             boolean targetFailed =

@@ -18,6 +18,7 @@ import io.epochstore.server.placement.Availability;
 import io.epochstore.server.placement.MemberPlacement;
 import io.epochstore.server.placement.Uptime;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,9 +30,12 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 
 /** The live members of one planned assignment. Derives the inputs of {@link HealthPolicy} and of placement. Not thread-safe. */
 final class LiveMembers {
+    private static final double MAX_WEIGHT_FACTOR = 2;
+
     private final Observation cluster;
     private final MembershipPolicy membership;
     private final ProbeComparison probes;
@@ -80,6 +84,7 @@ final class LiveMembers {
         boolean avoidsRefusing = entries.keySet().stream()
                 .anyMatch(
                         member -> !isRefusing(member) && getAvailability(member).isDestination());
+        double weightFactor = computeWeightFactor();
         return Maps.toMap(selectMembers(member -> !isSlow(member)), member -> {
             Availability availability = getAvailability(member);
             return new MemberPlacement(
@@ -87,9 +92,58 @@ final class LiveMembers {
                             ? Availability.DEGRADED
                             : availability,
                     getUptime(member),
-                    (double) getHealth(member).weightPercent() / MemberHealth.FULL_PERCENT,
+                    Math.min(1, getWeight(member) * (saturatedMembers.contains(member) ? 1 : weightFactor)),
                     getFormatVersion(member));
         });
+    }
+
+    /** Returns the destinations that have spare capacity, and no container to open. */
+    Set<Long> selectSpareMembers(Assignment.Builder next) {
+        if (saturatedMembers.isEmpty()) {
+            return Set.of();
+        }
+        Set<Long> spare = selectMembers(member -> getAvailability(member).isDestination()
+                && CapacityEstimator.hasSpareCapacity(cluster.getHealth(member)));
+        next.getContainersList().stream()
+                .filter(entry -> !entry.getServing())
+                .forEach(entry -> spare.remove(entry.getOwner()));
+        return spare;
+    }
+
+    /**
+     * Returns by how much placement must raise the reduced weights. Otherwise the members of full weight would be overloaded in
+     * turn, most of all after the loss of a zone.
+     */
+    private double computeWeightFactor() {
+        double[] weights = entries.keySet().stream()
+                .filter(member -> !getHealth(member).isExcluded() && !isDraining(member))
+                .mapToDouble(this::getWeight)
+                .toArray();
+        return DoubleStream.iterate(1, factor -> factor < MAX_WEIGHT_FACTOR, factor -> factor + 0.1)
+                .filter(factor -> Arrays.stream(weights)
+                                        .map(weight -> Math.min(1, factor * weight))
+                                        .sum()
+                                * CapacityEstimator.MAX_FULL_LOAD_RATIO
+                        >= weights.length)
+                .findFirst()
+                .orElse(MAX_WEIGHT_FACTOR);
+    }
+
+    /** A member that is known to be slow cannot pay for several moves at once. */
+    private boolean isAbsorbingMove(long member) {
+        return getEntry(member).getLoadLimitBytesPerSecond() > 0
+                && cluster.getHealth(member).heartbeat().getCommits().getCatchingUp();
+    }
+
+    private double getWeight(long member) {
+        return (double) getHealth(member).weightPercent() / MemberHealth.FULL_PERCENT;
+    }
+
+    private int countFailedNodes() {
+        Set<String> nodeIds = entries.values().stream()
+                .map(entry -> entry.getMember().getNodeId())
+                .collect(Collectors.toSet());
+        return membership.countFailedNodes(nodeIds, cluster.nowNanos());
     }
 
     Uptime getUptime(long member) {
@@ -195,22 +249,18 @@ final class LiveMembers {
                         getStatus(member),
                         getFormatVersion(member)))
                 .toList();
-        Set<String> nodeIds = entries.values().stream()
-                .map(entry -> entry.getMember().getNodeId())
-                .collect(Collectors.toSet());
         Set<Long> overloadedMembers = new HashSet<>(saturatedMembers);
-        HealthPolicy.planHealth(inputs, membership.countFailedNodes(nodeIds, cluster.nowNanos()), recoveryDue)
-                .forEach((member, health) -> {
-                    if (getHealth(member).isExcluded() && !health.isExcluded()) {
-                        readmittedMembers.add(member);
-                    } else if (!getHealth(member).isExcluded() && health.exclusion() == Exclusion.SLOW) {
-                        // Its probes will succeed once it is idle, also if its load was the cause.
-                        overloadedMembers.add(member);
-                    }
-                    health.writeTo(getEntry(member))
-                            .setSuspected(suspects.contains(member)
-                                    || getState(member).mayFailCommits(member, cluster.nowNanos()));
-                });
+        HealthPolicy.planHealth(inputs, countFailedNodes(), recoveryDue).forEach((member, health) -> {
+            if (getHealth(member).isExcluded() && !health.isExcluded()) {
+                readmittedMembers.add(member);
+            } else if (!getHealth(member).isExcluded() && health.exclusion() == Exclusion.SLOW) {
+                // Its probes will succeed once it is idle, also if its load was the cause.
+                overloadedMembers.add(member);
+            }
+            health.writeTo(getEntry(member))
+                    .setSuspected(
+                            suspects.contains(member) || getState(member).mayFailCommits(member, cluster.nowNanos()));
+        });
         capacities.updateLimits(entries.values(), overloadedMembers, cluster::getHealth, cluster.nowNanos());
     }
 
@@ -219,7 +269,7 @@ final class LiveMembers {
         PeerHealth health = cluster.getHealth(member);
         return health.isAlive() || !isDraining(member)
                 ? Math.min(
-                        probes.computeScorePercent(health, capacities.getDelayLimitMillis()),
+                        probes.computeScorePercent(health, capacities.getProbeLimitMillis(health)),
                         capacities.computeScorePercent(health))
                 : MemberHealth.FULL_PERCENT;
     }
@@ -310,7 +360,9 @@ final class LiveMembers {
                 || hasUnservedDemand(member)) {
             return Availability.DEGRADED;
         }
-        return health.isCongested() || isRefusing(member) ? Availability.CONGESTED : Availability.ACCEPTING;
+        return health.isCongested() || capacities.isDelayed(health) || isAbsorbingMove(member) || isRefusing(member)
+                ? Availability.CONGESTED
+                : Availability.ACCEPTING;
     }
 
     /** During a rolling change of credentials, failover and drain need the members that lack one if they are the majority. */

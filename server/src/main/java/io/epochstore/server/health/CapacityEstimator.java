@@ -23,6 +23,10 @@ import java.util.stream.Collectors;
  */
 public final class CapacityEstimator {
     private static final Duration DELAY_TOLERANCE = Duration.ofMillis(500);
+
+    /** Replaces that tolerance while moves take part of a member's capacity, or most members are slow. */
+    private static final Duration TRANSIENT_TOLERANCE = Duration.ofSeconds(2);
+
     private static final int OUTLIER_FACTOR = 2;
 
     // A member whose mean delay exceeds this tolerance and this multiple of the median gets less load before it is
@@ -39,8 +43,11 @@ public final class CapacityEstimator {
     /** The rest of the throughput drains the backlog. */
     private static final double LIMIT_RATIO = 0.7;
 
-    /** A brief fault hardly shows any throughput, so one decrease keeps at least this share of the load, and the first one also of the mean. */
-    private static final double MIN_DECREASE_RATIO = 0.3;
+    /** A brief fault hardly shows any throughput, so only a lasting one sets a limit below this share of the mean load. */
+    private static final double MIN_LIMIT_RATIO = 0.3;
+
+    /** A member with a higher mean delay has no room for more load. */
+    private static final Duration SPARE_CAPACITY_DELAY = Duration.ofMillis(300);
 
     /** A lower load delays no commit, so a limit could not help. */
     private static final long MIN_LOAD_BYTES_PER_SECOND = 1_000_000;
@@ -51,10 +58,10 @@ public final class CapacityEstimator {
     /** Covers a checkpoint, which sends the bytes of a new container again. */
     private static final Duration INCREASE_INTERVAL = Duration.ofSeconds(15);
 
-    // Multiples of the mean load. The last is the load of a member after the loss of a third.
+    // Multiples of the mean load. The last bounds the load of a member of full weight, which must still afford moves.
     private static final double INCREASE_RATIO = 0.1;
     private static final double MAX_LIMIT_RATIO = 2;
-    private static final double MAX_FULL_LOAD_RATIO = 1.5;
+    public static final double MAX_FULL_LOAD_RATIO = 1.4;
 
     private final Map<Long, Change> changesByMember = new HashMap<>();
     private double baselineMillis;
@@ -81,24 +88,42 @@ public final class CapacityEstimator {
                 baselineMillis - BASELINE_DECAY_MILLIS_PER_SECOND * (double) (nowNanos - baselineNanos) / 1e9);
         baselineNanos = nowNanos;
         return members.stream()
-                .filter(member -> {
-                    PeerHealth health = peers.apply(member);
-                    return (double) getSummary(health).getSustainedDelayMillis() > getDelayLimitMillis()
-                            && getSummary(health).getThroughputBytesPerSecond() > 0
-                            && health.getLoadBytesPerSecond() >= MIN_LOAD_BYTES_PER_SECOND;
-                })
+                .filter(member -> isSaturated(peers.apply(member)))
                 .collect(Collectors.toSet());
     }
 
+    private boolean isSaturated(PeerHealth member) {
+        CommitSummary summary = getSummary(member);
+        boolean isTransient = summary.getCatchingUp() || medianMeanDelayMillis > SPARE_CAPACITY_DELAY.toMillis();
+        return carriesLoad(member)
+                && (double) summary.getSustainedDelayMillis()
+                        > Math.max(getDelayLimitMillis(), isTransient ? (double) TRANSIENT_TOLERANCE.toMillis() : 0);
+    }
+
+    private static boolean carriesLoad(PeerHealth member) {
+        return getSummary(member).getThroughputBytesPerSecond() > 0
+                && member.getLoadBytesPerSecond() >= MIN_LOAD_BYTES_PER_SECOND;
+    }
+
+    /**
+     * Returns how long the transfer probes of {@code member} may take in any case. Behind its own queue they have no limit: an
+     * exclusion would move all its containers at once, which can overload the next members.
+     */
+    public double getProbeLimitMillis(PeerHealth member) {
+        return carriesLoad(member) && getSummary(member).getPeakDelayMillis() > DELAY_TOLERANCE.toMillis()
+                ? Double.POSITIVE_INFINITY
+                : getDelayLimitMillis();
+    }
+
     /** Returns the highest delay that the recent commits of most members explain. */
-    public double getDelayLimitMillis() {
+    private double getDelayLimitMillis() {
         return Math.max((double) DELAY_TOLERANCE.toMillis(), OUTLIER_FACTOR * baselineMillis);
     }
 
     /** Returns a weight in inverse proportion to the mean commit delay, which never excludes. A larger load may take longer. */
     public int computeScorePercent(PeerHealth member) {
         long load = member.getLoadBytesPerSecond();
-        if (load < MIN_LOAD_BYTES_PER_SECOND) {
+        if (load < MIN_LOAD_BYTES_PER_SECOND || getSummary(member).getCatchingUp()) {
             return MemberHealth.FULL_PERCENT;
         }
         double limitMillis = Math.max(1, (double) load / Math.max(1, meanActiveLoad))
@@ -110,6 +135,19 @@ public final class CapacityEstimator {
         return Math.max(
                 HealthPolicy.MIN_SCORE_PERCENT,
                 MemberHealth.HEALTHY.limitWeight(Math.min(1, weight)).weightPercent());
+    }
+
+    /** Returns whether {@code member} is idle, or commits quickly and has absorbed its earlier moves. */
+    public static boolean hasSpareCapacity(PeerHealth member) {
+        return !getSummary(member).getCatchingUp()
+                && getSummary(member).getMeanDelayMillis() <= SPARE_CAPACITY_DELAY.toMillis()
+                && getSummary(member).getSustainedDelayMillis() <= SPARE_CAPACITY_DELAY.toMillis();
+    }
+
+    /** Returns whether the commits of {@code member} are slow, and slower than most members'. */
+    public boolean isDelayed(PeerHealth member) {
+        return getSummary(member).getMeanDelayMillis()
+                > Math.max(SPARE_CAPACITY_DELAY.toMillis(), medianMeanDelayMillis);
     }
 
     /** Lowers the limits of {@code overloadedMembers}, raises the others, and reduces each weight in {@code entries} to its limit. */
@@ -134,7 +172,10 @@ public final class CapacityEstimator {
                 if (limit == 0 || age.compareTo(DECREASE_INTERVAL) >= 0) {
                     entry.setLoadLimitBytesPerSecond(decreaseLimit(limit, peers.apply(getId(entry)), meanLoad));
                 }
-            } else if (limit > 0 && age.compareTo(INCREASE_INTERVAL) >= 0 && isServing(entry)) {
+            } else if (limit > 0
+                    && age.compareTo(INCREASE_INTERVAL) >= 0
+                    && isServing(entry)
+                    && computeScorePercent(peers.apply(getId(entry))) == MemberHealth.FULL_PERCENT) {
                 double raised = (double) limit + INCREASE_RATIO * meanLoad;
                 entry.setLoadLimitBytesPerSecond(raised < MAX_LIMIT_RATIO * meanLoad ? (long) Math.ceil(raised) : 0);
             }
@@ -160,9 +201,12 @@ public final class CapacityEstimator {
         if (load < MIN_LOAD_BYTES_PER_SECOND) {
             return limit;
         }
+        CommitSummary summary = getSummary(health);
+        boolean isLasting =
+                !summary.getCatchingUp() && summary.getSustainedDelayMillis() > TRANSIENT_TOLERANCE.toMillis();
         long decreased = (long) Math.max(
-                LIMIT_RATIO * (double) getSummary(health).getThroughputBytesPerSecond(),
-                MIN_DECREASE_RATIO * Math.max((double) load, limit == 0 ? meanLoad : 0));
+                LIMIT_RATIO * (double) summary.getThroughputBytesPerSecond(),
+                (isLasting ? INCREASE_RATIO : MIN_LIMIT_RATIO) * meanLoad);
         return limit == 0 ? decreased : Math.min(limit, decreased);
     }
 

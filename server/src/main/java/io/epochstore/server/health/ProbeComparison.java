@@ -56,7 +56,7 @@ public final class ProbeComparison {
     /**
      * Returns the weight that the worst probe of {@code member} supports, or 0 if it has no heartbeat.
      *
-     * @param queueLimitMillis a transfer may take this long in any case, since it waits behind the backlog of a shared fault
+     * @param queueLimitMillis a transfer may take this long in any case, since it waits behind a backlog
      */
     public int computeScorePercent(PeerHealth member, double queueLimitMillis) {
         // Transfers share the event loops and the network. While those are overloaded everywhere, any member may be the

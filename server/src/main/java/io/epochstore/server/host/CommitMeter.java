@@ -17,21 +17,28 @@ public final class CommitMeter {
 
     private static final int SMOOTHING_TICK_COUNT = 25;
 
+    /** A younger container's delay is that of its clients' backlog. */
+    private static final int BACKLOG_TICK_COUNT = 15;
+
+    /** A younger container still reads its inherited log and serves the catch-ups of its subscribers, which delays the others. */
+    private static final int CATCH_UP_TICK_COUNT = 75;
+
     /** Bounds what a brief fault adds to the mean. */
     private static final long MAX_SMOOTHED_DELAY_MILLIS = 1_000;
 
     private static final long NO_DELAY = -1;
 
     private final Queue<Tick> ticks = EvictingQueue.create(WINDOW_TICK_COUNT);
+    private boolean catchingUp;
     private double meanDelayMillis;
     private long lastTickNanos;
 
     /**
      * What one container has done in a tick, in which it has committed or waited for {@code delayMillis}.
      *
-     * @param catchingUp whether it has just opened, so that its delay is that of its clients' backlog
+     * @param ageTicks for how long it has served
      */
-    public record Sample(long delayMillis, long loadBytes, boolean committed, boolean catchingUp) {}
+    public record Sample(long delayMillis, long loadBytes, boolean committed, long ageTicks) {}
 
     private record Tick(long delayMillis, long loadBytes, boolean committed, long durationNanos) {}
 
@@ -42,16 +49,24 @@ public final class CommitMeter {
     /** Records the {@code samples} of the active containers. A tick without any ends a sustained delay. */
     public void recordTick(List<Sample> samples, long nowNanos) {
         long[] delaysMillis = samples.stream()
-                .filter(sample -> !sample.catchingUp())
+                .filter(sample -> sample.ageTicks() > BACKLOG_TICK_COUNT)
                 .mapToLong(Sample::delayMillis)
                 .sorted()
                 .toArray();
         long delayMillis = delaysMillis.length == 0 ? NO_DELAY : delaysMillis[(delaysMillis.length - 1) / 2];
-        ticks.add(new Tick(
+        var tick = new Tick(
                 delayMillis,
                 samples.stream().mapToLong(Sample::loadBytes).sum(),
                 samples.stream().anyMatch(Sample::committed),
-                nowNanos - lastTickNanos));
+                nowNanos - lastTickNanos);
+        ticks.add(tick);
+        if (!samples.isEmpty()) {
+            catchingUp = 5
+                            * samples.stream()
+                                    .filter(sample -> sample.ageTicks() <= CATCH_UP_TICK_COUNT)
+                                    .count()
+                    > samples.size();
+        }
         lastTickNanos = nowNanos;
         if (delayMillis != NO_DELAY) {
             meanDelayMillis += ((double) Math.min(MAX_SMOOTHED_DELAY_MILLIS, delayMillis) - meanDelayMillis)
@@ -64,7 +79,9 @@ public final class CommitMeter {
     public CommitSummary summarizeTicks() {
         LongSummaryStatistics delays = summarizeDelays();
         if (ticks.size() < WINDOW_TICK_COUNT || delays.getMax() == NO_DELAY) {
-            return CommitSummary.getDefaultInstance();
+            return CommitSummary.newBuilder()
+                    .setCatchingUp(catchingUp && ticks.stream().anyMatch(Tick::committed))
+                    .build();
         }
         long loadBytes = ticks.stream().anyMatch(Tick::committed)
                 ? ticks.stream().mapToLong(Tick::loadBytes).sum()
@@ -74,6 +91,7 @@ public final class CommitMeter {
         return CommitSummary.newBuilder()
                 .setSustainedDelayMillis(Math.max(0, delays.getMin()))
                 .setPeakDelayMillis(Math.max(1, delays.getMax()))
+                .setCatchingUp(catchingUp)
                 .setMeanDelayMillis(Math.round(meanDelayMillis))
                 .setThroughputBytesPerSecond(loadBytes * 1000 / Math.max(1, duration.toMillis()))
                 .build();

@@ -17,8 +17,6 @@ final class ContainerInstance {
     /** An appended byte crosses the network about this many times as often as a byte that is read. */
     private static final int READ_COST_DIVISOR = 4;
 
-    private static final int CATCH_UP_TICK_COUNT = 15;
-
     private final Container container;
     private final long restoreCount;
     private final RateMeter loadMeter;
@@ -75,7 +73,7 @@ final class ContainerInstance {
                         Math.max(sampledLoad.latestCommitMillis(), waitMillis),
                         computeLoadBytes(sampledLoad) - computeLoadBytes(previous),
                         committed,
-                        tickCount <= CATCH_UP_TICK_COUNT))
+                        tickCount))
                 : Optional.empty();
     }
 

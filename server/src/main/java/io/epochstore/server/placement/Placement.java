@@ -3,12 +3,15 @@ package io.epochstore.server.placement;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -25,6 +28,9 @@ public final class Placement {
 
     /** A drain waits for a starting member only if no other has less than this share of the mean load. */
     private static final double STARTUP_PENALTY_RATIO = 0.5;
+
+    /** A move costs its target far more than the container's load for some time, so many at once would saturate it too. */
+    private static final int MAX_SHED_CONTAINERS_PER_MEMBER = 2;
 
     private static final int ANY_FORMAT = 0;
 
@@ -76,13 +82,14 @@ public final class Placement {
      *
      * @param current indexed by container id
      * @param liveMembers every member that is not failed
+     * @param spareMembers those that can take the excess of saturated members now
      */
     public static List<ContainerPlacement> planPlacement(
-            List<ContainerPlacement> current, Map<Long, MemberPlacement> liveMembers) {
+            List<ContainerPlacement> current, Map<Long, MemberPlacement> liveMembers, Set<Long> spareMembers) {
         var placement = new Placement(current, liveMembers);
         if (!placement.loads.isEmpty()) {
             boolean assigned = placement.assignUnownedContainers();
-            assigned |= placement.shedExcessLoad();
+            assigned |= placement.shedExcessLoad(spareMembers);
             placement.drainMembers();
             // A container that this round assigned is not open yet, so it cannot be handed off.
             if (!assigned) {
@@ -125,8 +132,8 @@ public final class Placement {
     }
 
     /** A handoff would wait for the member's queue, so its largest containers fail over, as long as another member has room. */
-    private boolean shedExcessLoad() {
-        boolean shed = false;
+    private boolean shedExcessLoad(Set<Long> spareMembers) {
+        Multiset<Long> receivers = HashMultiset.create();
         for (MemberLoad source : loads.values()) {
             if (source.getAvailability() != Availability.SATURATED) {
                 continue;
@@ -134,22 +141,23 @@ public final class Placement {
             penalizeColdMembers();
             // The mean leaves out the source, which is no destination.
             double balancedLoad = totalLoad / (totalLoad / meanLoad + source.getWeight());
-            for (ContainerPlacement container : source.getSettledContainers().stream()
-                    .filter(this::hasDestination)
-                    .toList()) {
+            for (ContainerPlacement container : source.getSettledContainers()) {
                 if (source.getMeasuredLoad() <= balancedLoad) {
                     break;
                 }
-                MemberLoad destination = selectDestination(container);
-                if (destination.getAvailability().isDestination()
-                        && destination.getLoadWith(container.load()) <= LoadBalancer.OVERLOAD_RATIO * meanLoad) {
-                    source.remove(container);
-                    addToMember(container.withOwner(destination.getMember()), destination);
-                    shed = true;
-                }
+                getDestinations(container.formatVersion()).stream()
+                        .filter(member -> spareMembers.contains(member.getMember())
+                                && receivers.count(member.getMember()) < MAX_SHED_CONTAINERS_PER_MEMBER
+                                && member.getLoadWith(container.load()) <= LoadBalancer.OVERLOAD_RATIO * meanLoad)
+                        .min(Comparator.comparingDouble(member -> member.getLoadWith(container.load())))
+                        .ifPresent(destination -> {
+                            source.remove(container);
+                            addToMember(container.withOwner(destination.getMember()), destination);
+                            receivers.add(destination.getMember());
+                        });
             }
         }
-        return shed;
+        return !receivers.isEmpty();
     }
 
     /** A new process has the least load and the slowest takeovers. It gets no larger share of a failover than a warm one. */

@@ -32,7 +32,11 @@ final class FluidCluster {
     private static final double STEP_SECONDS = (double) ClusterAgent.TICK_INTERVAL.toMillis() / 1000;
     private static final double COMMIT_SECONDS = 0.12;
     private static final int TAKEOVER_STEPS = 7;
-    private static final int CATCH_UP_STEPS = 15;
+
+    /** For this long after a move, a container takes {@link #MOVE_COST_FACTOR} times its demand from its member's capacity, besides its load. */
+    private static final int CATCH_UP_STEPS = 75;
+
+    private static final double MOVE_COST_FACTOR = 1;
 
     /** After this delay of its queue, the owner is fenced instead. */
     private static final double HANDOFF_TIMEOUT_SECONDS = 2;
@@ -203,12 +207,17 @@ final class FluidCluster {
                 .filter(container -> container.servingMember == member)
                 .mapToDouble(container -> container.queuedBytes)
                 .sum();
-        double servedFraction = Math.min(1, node.capacity * STEP_SECONDS / Math.max(1, queuedBytes));
+        double moveCost = containers.stream()
+                .filter(container -> container.servingMember == member && container.remainingSteps > -CATCH_UP_STEPS)
+                .mapToDouble(container -> MOVE_COST_FACTOR * demandFactor * container.demand)
+                .sum();
+        double capacity = Math.max(node.capacity / 4, node.capacity - moveCost);
+        double servedFraction = Math.min(1, capacity * STEP_SECONDS / Math.max(1, queuedBytes));
         double demand = containers.stream()
                 .filter(container -> container.servingMember == member)
                 .mapToDouble(container -> demandFactor * container.demand)
                 .sum();
-        double queueSeconds = (1 - servedFraction) * queuedBytes / Math.max(demand, node.capacity);
+        double queueSeconds = (1 - servedFraction) * queuedBytes / Math.max(demand, capacity);
         double commitSeconds = COMMIT_SECONDS + node.addedSecondsAtMeanLoad * demand / MEAN_LOAD;
         long nodeDelayMillis = Math.round(1000 * (commitSeconds + queueSeconds));
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder();
@@ -224,8 +233,8 @@ final class FluidCluster {
             container.queuedBytes -= servedBytes;
             container.load += (servedBytes / STEP_SECONDS - container.load) * STEP_SECONDS / 10;
             if (servedBytes > 0) {
-                samples.add(new CommitMeter.Sample(
-                        nodeDelayMillis, (long) servedBytes, true, container.remainingSteps > -CATCH_UP_STEPS));
+                samples.add(
+                        new CommitMeter.Sample(nodeDelayMillis, (long) servedBytes, true, -container.remainingSteps));
                 heartbeat.setMaxAppendLatencyMillis(Math.max(heartbeat.getMaxAppendLatencyMillis(), delayMillis));
             }
             heartbeat

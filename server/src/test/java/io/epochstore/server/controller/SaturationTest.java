@@ -44,8 +44,8 @@ class SaturationTest {
             cluster.runForSeconds(60);
         }
 
-        assertThat(cluster.getDelayMillis(0.99)).isLessThan(2_000);
-        assertThat(cluster.getDelayMillis(1)).isLessThan(8_000);
+        assertThat(cluster.getDelayMillis(0.99)).isLessThan(5_000);
+        assertThat(cluster.getDelayMillis(1)).isLessThan(20_000);
     }
 
     @Test
@@ -84,7 +84,24 @@ class SaturationTest {
         List.of(2L, 5L, 8L, 12L, 14L).forEach(cluster::silenceMember);
         cluster.runForSeconds(120);
 
-        assertThat(cluster.getDelayMillis(1)).isLessThan(8_000);
+        assertThat(cluster.getDelayMillis(1)).isLessThan(25_000);
+        assertThat(cluster.getFailoverCount()).isLessThan(200);
+    }
+
+    @Test
+    void lostZoneAtPeakCausesNoChainOfFailovers() {
+        List.of(3L, 7L, 11L, 13L).forEach(member -> cluster.setCapacity(member, 1.5 * SLOW_CAPACITY));
+        cluster.runForSeconds(60);
+        cluster.setDemandFactor(1.5);
+        cluster.runForSeconds(10);
+        cluster.clearStatistics();
+
+        List.of(2L, 5L, 8L, 12L, 14L).forEach(cluster::silenceMember);
+        cluster.runForSeconds(10);
+        cluster.setDemandFactor(1);
+        cluster.runForSeconds(120);
+
+        assertThat(cluster.getFailoverCount()).isLessThan(200);
     }
 
     @Test

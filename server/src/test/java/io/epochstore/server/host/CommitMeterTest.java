@@ -9,8 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CommitMeterTest {
-    private static final Sample FAST = new Sample(100, 1_000, true, false);
-    private static final Sample SLOW = new Sample(900, 1_000, true, false);
+    private static final Sample FAST = new Sample(100, 1_000, true, 1_000);
+    private static final Sample SLOW = new Sample(900, 1_000, true, 1_000);
 
     private final CommitMeter meter = new CommitMeter(0);
     private long nowNanos;
@@ -27,16 +27,17 @@ class CommitMeterTest {
 
     @Test
     void backlogOfNewContainersCountsOnlyAsThroughput() {
-        var opened = new Sample(900, 1_000, true, true);
+        var opened = new Sample(900, 1_000, true, 1);
         CommitSummary summary = runTicks(7, FAST, opened, opened);
 
         assertThat(summary.getPeakDelayMillis()).isEqualTo(100);
+        assertThat(summary.getCatchingUp()).isTrue();
         assertThat(summary.getThroughputBytesPerSecond()).isEqualTo(15_000);
     }
 
     @Test
     void readsWithoutCommitAreNoThroughput() {
-        assertThat(runTicks(7, new Sample(900, 1_000, false, false)).getThroughputBytesPerSecond())
+        assertThat(runTicks(7, new Sample(900, 1_000, false, 1_000)).getThroughputBytesPerSecond())
                 .isZero();
     }
 

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -163,7 +164,7 @@ class PlacementTest {
 
         var accepting = new MemberPlacement(Availability.ACCEPTING, Uptime.WARM, 1, 0);
 
-        assertThat(Placement.planPlacement(moving, Map.of(2L, accepting, 3L, accepting)))
+        assertThat(Placement.planPlacement(moving, Map.of(2L, accepting, 3L, accepting), Set.of()))
                 .containsExactly(new ContainerPlacement(0, 3, NO_MEMBER, 1, true, 0));
     }
 
@@ -262,7 +263,8 @@ class PlacementTest {
                                     availability,
                                     uptimes.getOrDefault(member, Uptime.WARM),
                                     weights.getOrDefault(member, 1.0),
-                                    0)));
+                                    0)),
+                    Set.of());
         }
 
         /** Plans until nothing changes, and returns the number of handoffs. */
