@@ -139,8 +139,17 @@ final class EpochRecovery {
             createFences();
             var _ = revokeEpoch.get();
             JournalState unsealedState = replayJournal();
+            // The end is searched after the wait for the leases, so an earlier search would only repeat its probes.
+            boolean skipsProbes = epochRecord.leaseDuration().isPositive()
+                    && restrictHint(hint).isCommitted()
+                    && !journal.isEndSealed();
+            Runnable scanOwnLog = skipsProbes
+                    ? () -> {
+                        var _ = log.scanBelow(log.getCommittedOffset());
+                    }
+                    : () -> log.scanTail(restrictHint(hint).logOffset());
             // The log scan overlaps the journal seal. It only caches content, so its log start may be stale.
-            logScan = scheduler.forkAction("log-scan", () -> scanLog(unsealedState, hint));
+            logScan = scheduler.forkAction("log-scan", () -> scanLog(unsealedState, scanOwnLog));
         }
         // If this attempt fails, the next one must read again.
         sealsObserved = false;

@@ -121,23 +121,30 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
         sealBuckets = sealedVersion.listWriteSet();
         if (!sealedVersion.reducedWriteSet().isEmpty()) {
             isEndWitnessed = checkWitness.getAsBoolean();
-            if (!sealBuckets.stream().allMatch(this::isActive)
-                    || !loader.getQuorum().tryCreateFenceInMembers(listFencedCopies(), fences, isEndWitnessed)) {
-                omitMember();
-            }
-        } else if (!hasLeases) {
-            return false;
+            loader.account().runWithoutAdmission(loader.scheduler(), () -> {
+                if (!sealBuckets.stream().allMatch(this::isActive)
+                        || !loader.getQuorum().tryCreateFenceInMembers(listFencedCopies(), fences, isEndWitnessed)) {
+                    omitMember();
+                }
+                loader.scheduler().sleep(computeLeaseWait());
+            });
+            return true;
         }
+        Duration leaseWait = hasLeases ? computeLeaseWait() : Duration.ZERO;
+        if (leaseWait.isPositive()) {
+            loader.account().runWithoutAdmission(loader.scheduler(), () -> loader.scheduler().sleep(leaseWait));
+        }
+        return hasLeases;
+    }
+
+    /** Returns when the leases of a majority of {@link #sealBuckets} end. Blocks until those have their fences. */
+    private Duration computeLeaseWait() {
         List<LogKey> members = listFencedCopies();
         int majority = LogQuorum.computeMajority(members.size());
         if (listRemainingLeases(members).size() < majority) {
             createFence();
         }
-        Duration remainingLease = listRemainingLeases(members).get(majority - 1);
-        if (remainingLease.isPositive()) {
-            loader.account().sleepWithoutAdmission(loader.scheduler(), remainingLease);
-        }
-        return true;
+        return listRemainingLeases(members).get(majority - 1);
     }
 
     private List<LogKey> listFencedCopies() {

@@ -157,11 +157,14 @@ public final class TakeoverBudget {
             }
         }
 
-        /** Within a step that has no subtask, lets other takeovers run for {@code delay}, and is then admitted before new ones. */
-        void sleepWithoutAdmission(Scheduler scheduler, Duration delay) {
+        /** Within a step that has no subtask, lets other takeovers run during {@code wait}, and is then admitted before new ones. */
+        void runWithoutAdmission(Scheduler scheduler, Runnable wait) {
             endAdmission();
-            scheduler.sleep(delay);
-            awaitGrant(ADMISSION_BYTES, scheduler);
+            try {
+                wait.run();
+            } finally {
+                awaitGrant(ADMISSION_BYTES, scheduler);
+            }
         }
 
         private void endAdmission() {

@@ -68,9 +68,7 @@ public record EpochPlacement(int bucketRecordNumber, int recordBucket, int journ
             return false;
         }
         long unusableCount = nextLog.stream()
-                .filter(bucket -> !(movesLog && !logBuckets.contains(bucket)
-                        ? buckets.isHealthy(bucket)
-                        : buckets.isReachable(bucket)))
+                .filter(bucket -> logBuckets.contains(bucket) ? !buckets.isReachable(bucket) : !buckets.isHealthy(bucket))
                 .count();
         return buckets.isReachable(journalBucket) && unusableCount <= nextLog.size() / 2;
     }
