@@ -255,7 +255,8 @@ public final class MonitoredBuckets implements BucketDirectory {
 
     @Override
     public Optional<Duration> findMedianReadLatency(int bucket) {
-        return getEntry(bucket).monitor().findMedianReadLatency();
+        MonitoredBucket monitor = getEntry(bucket).monitor();
+        return record.getRole(bucket) == Role.LOG ? monitor.findLowerMedianReadLatency() : monitor.findMedianReadLatency();
     }
 
     /** All buckets may be down, so an alternative to an unreachable one must have answered during its stall. */
@@ -359,7 +360,8 @@ public final class MonitoredBuckets implements BucketDirectory {
         var verifier = new VerifyingBucket(
                 () -> getListedBuckets().contains(index),
                 () -> restorePolicy.getVersion(),
-                () -> openAddedBucket(index));
+                () -> openAddedBucket(index),
+ environment);
         var entry = new Entry(new MonitoredBucket(verifier, environment), verifier);
         return Objects.requireNonNullElse(entries.compareAndExchange(index, null, entry), entry);
     }

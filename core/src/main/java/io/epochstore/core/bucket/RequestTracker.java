@@ -16,6 +16,13 @@ final class RequestTracker {
 
     private static final int FAILURE_MILLIS = 60_000;
 
+    // The long-term median moves by one step for each response, and never exceeds its initial value.
+    private static final double LONG_TERM_STEP_MILLIS = 1.0 / 64;
+    private static final double MAX_LONG_TERM_MILLIS = 26;
+
+    @GuardedBy("this")
+    private double longTermMedianMillis = MAX_LONG_TERM_MILLIS;
+
     @GuardedBy("this")
     private final int[] samplesMillis = new int[SAMPLE_COUNT];
 
@@ -57,6 +64,9 @@ final class RequestTracker {
         stalledTicks = 0;
         ticksSinceResponse = 0;
         addSample((int) Math.min(FAILURE_MILLIS, elapsedNanos / 1e6 / (1 + sizeBytes / BYTES_PER_BASE_LATENCY)));
+        longTermMedianMillis = Math.min(
+                MAX_LONG_TERM_MILLIS,
+                longTermMedianMillis + Math.copySign(LONG_TERM_STEP_MILLIS, samplesMillis[latestIndex] - longTermMedianMillis));
     }
 
     /** Only an {@link ObjectStoreException} counts against the bucket: the caller may have cancelled the request. */
@@ -86,6 +96,11 @@ final class RequestTracker {
     /** Returns empty before enough requests have ended. */
     synchronized Optional<Duration> findMedianLatency() {
         return recordedCount < SAMPLE_COUNT ? Optional.empty() : Optional.of(Duration.ofMillis(computeMedianMillis()));
+    }
+
+    /** Like {@link #findMedianLatency}, but at most the median of about the last thousand responses, which a busy second does not raise. */
+    synchronized Optional<Duration> findLowerMedianLatency() {
+        return findMedianLatency().map(median -> Duration.ofMillis(Math.min(median.toMillis(), (long) longTermMedianMillis)));
     }
 
     @GuardedBy("this")

@@ -1,5 +1,10 @@
 package io.epochstore.core.bucket;
 
+import static java.util.Objects.requireNonNull;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
@@ -24,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  * report committed slots as absent, and accept seals for them. Thread-safe.
  */
 final class VerifyingBucket implements ObjectStore {
+    /** For this long, requests share a running verification. Then another starts, since its connection may be dead. */
+    private static final Duration SHARING_TIMEOUT = Duration.ofSeconds(1);
+
+    private final Environment environment;
+    private final AtomicReference<@Nullable Attempt> latestAttempt = new AtomicReference<>();
     private final BooleanSupplier isListed;
     private final LongSupplier policyVersion;
     private final Supplier<ObjectStore> openAndVerify;
@@ -36,13 +46,16 @@ final class VerifyingBucket implements ObjectStore {
 
     private record Verification(ObjectStore bucket, long policyVersion) {}
 
+    private record Attempt(long startNanos, long policyVersion, CompletableFuture<ObjectStore> result) {}
+
     /**
      * Creates an unverified bucket.
      *
      * @param policyVersion a change of its value expires the verification
      * @param openAndVerify blocks, and throws {@link ObjectStoreException} unless the bucket may be used
      */
-    VerifyingBucket(BooleanSupplier isListed, LongSupplier policyVersion, Supplier<ObjectStore> openAndVerify) {
+    VerifyingBucket(BooleanSupplier isListed, LongSupplier policyVersion, Supplier<ObjectStore> openAndVerify, Environment environment) {
+        this.environment = environment;
         this.isListed = isListed;
         this.policyVersion = policyVersion;
         this.openAndVerify = openAndVerify;
@@ -136,14 +149,48 @@ final class VerifyingBucket implements ObjectStore {
         return latest != null && latest.policyVersion() == policyVersion.getAsLong() ? latest.bucket() : null;
     }
 
+    /** Hundreds of requests wait during an outage, and each would otherwise send a dozen GETs at its end. */
     private ObjectStore requireBucket() {
         ObjectStore bucket = getVerifiedBucket();
-        if (bucket == null) {
-            long version = policyVersion.getAsLong();
-            bucket = openAndVerify.get();
-            clock = bucket::estimateTimeMillis;
-            verification = new Verification(bucket, version);
+        if (bucket != null) {
+            return bucket;
         }
-        return bucket;
+        var own = new Attempt(environment.clock().nanoTime(), policyVersion.getAsLong(), new CompletableFuture<>());
+        Attempt attempt = requireNonNull(latestAttempt.updateAndGet(running -> running != null
+                        && !running.result().isDone()
+                        && running.policyVersion() == own.policyVersion()
+                        && own.startNanos() - running.startNanos() < SHARING_TIMEOUT.toNanos()
+                ? running
+                : own));
+        return attempt.equals(own) ? runAttempt(own) : awaitAttempt(attempt);
+    }
+
+    private ObjectStore runAttempt(Attempt attempt) {
+        try {
+            ObjectStore bucket = openAndVerify.get();
+            clock = bucket::estimateTimeMillis;
+            verification = new Verification(bucket, attempt.policyVersion());
+            attempt.result().complete(bucket);
+            return bucket;
+        } catch (ObjectStoreException failure) {
+            attempt.result().completeExceptionally(failure);
+            throw failure;
+        } finally {
+            if (!attempt.result().isDone()) {
+                attempt.result().completeExceptionally(newUnverifiedError());
+            }
+        }
+    }
+
+    private ObjectStore awaitAttempt(Attempt attempt) {
+        if (!environment.scheduler().awaitCompletion(attempt.result(), SHARING_TIMEOUT)) {
+            throw newUnverifiedError();
+        }
+        return Futures.getCompleted(attempt.result());
+    }
+
+    private static ObjectStoreException newUnverifiedError() {
+        return new ObjectStoreException(
+                ObjectStoreException.Kind.TRANSIENT, "the bucket has not answered the verification of its identity");
     }
 }

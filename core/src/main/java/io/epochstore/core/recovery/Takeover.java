@@ -59,6 +59,7 @@ import org.jspecify.annotations.Nullable;
 public final class Takeover {
     private static final int MAX_READ_ONLY_ATTEMPTS = 32;
     private static final Duration UNREACHABLE_COPY_DELAY = Duration.ofMillis(500);
+    private static final int MAX_UNREACHABLE_COPY_POLL_COUNT = 32;
     static final List<Duration> END_REREAD_DELAYS =
             LongStream.of(0, 50, 100, 200, 400).mapToObj(Duration::ofMillis).toList();
 
@@ -489,7 +490,7 @@ public final class Takeover {
 
     private <T> T runUnlessSuperseded(EpochRecovery recovery, Supplier<T> step) {
         return store.rereadOnFailure(() -> {
-            while (true) {
+            for (int pollCount = 1; ; pollCount = Math.min(2 * pollCount, MAX_UNREACHABLE_COPY_POLL_COUNT)) {
                 try {
                     return step.get();
                 } catch (CorruptObjectException exception) {
@@ -501,8 +502,17 @@ public final class Takeover {
                     if (!isUnansweredCopy(exception)) {
                         throw exception;
                     }
-                    scheduler.sleep(UNREACHABLE_COPY_DELAY);
+                    awaitUnansweredCopy(exception, pollCount);
                 }
+            }
+        });
+    }
+
+    /** Returns when its bucket answers, or else after {@code pollCount} delays, since each attempt scans the log again. */
+    private void awaitUnansweredCopy(CorruptObjectException exception, int pollCount) {
+        account.runWithoutAdmission(scheduler, () -> {
+            for (int index = 0; index < pollCount && isUnansweredCopy(exception); index++) {
+                scheduler.sleep(UNREACHABLE_COPY_DELAY);
             }
         });
     }

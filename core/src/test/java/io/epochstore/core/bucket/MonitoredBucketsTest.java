@@ -4,6 +4,10 @@ import static io.epochstore.core.bucket.BucketFixture.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.function.BiPredicate;
+import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.ByteRange;
@@ -152,6 +156,42 @@ class MonitoredBucketsTest {
 
             assertThat(buckets.isReachable(2)).isFalse();
             assertThatThrownBy(() -> buckets.getStore().exists("key.b2")).hasMessageContaining("lacks the identity");
+        });
+    }
+
+    @Test
+    void logStaysFastThroughABusySecondButNotThroughALastingSlowdown() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.LOG, List.of("a"), List.of());
+            MonitoredBuckets buckets = fixture.startNode();
+            BiPredicate<Integer, Integer> isFastAfterReads = (readCount, latencyMillis) -> {
+                fixture.getStore("a").setLatencyModel(_ -> Duration.ofMillis(latencyMillis));
+                IntStream.range(0, readCount).forEach(_ -> {
+                    var _ = buckets.getStore().exists("key.b1");
+                });
+                return FenceLease.isLogFast(buckets);
+            };
+
+            assertThat(isFastAfterReads.test(1500, 3)).isTrue();
+            assertThat(isFastAfterReads.test(200, 40)).isTrue();
+            assertThat(isFastAfterReads.test(1000, 40)).isFalse();
+        });
+    }
+
+    @Test
+    void concurrentRequestsShareTheVerificationOfABucket() {
+        runScenario(1, fixture -> {
+            fixture.editor.changeBuckets(Role.LOG, List.of("a"), List.of());
+            MonitoredBuckets buckets = fixture.startNode();
+            var requestCount = new AtomicInteger();
+            fixture.getStore("a").addObserver(_ -> requestCount.incrementAndGet());
+
+            IntStream.range(0, 100)
+                    .mapToObj(_ -> buckets.getStore().readAsync("key.b1", ByteRange.all(), fixture.scheduler))
+                    .toList()
+                    .forEach(read -> assertThat(fixture.scheduler.await(read)).isEmpty());
+
+            assertThat(requestCount).hasValueBetween(101, 130);
         });
     }
 

@@ -93,6 +93,10 @@ class FenceLeaseTest {
     void takeoverKeepsTheCommitsOfALeaseAlthoughEveryLogCreateOverwrites(int logBucketCount) {
         runScenario(cluster -> {
             cluster.useBuckets(1, logBucketCount);
+            if (logBucketCount > 0) {
+                // Log buckets have the short lease, which covers no commit at the latency of S3 Standard.
+                cluster.store.setLatencyModel(_ -> Duration.ofMillis(5));
+            }
             cluster.useWitness();
             Container owner = cluster.openContainer("owner");
             Writer writer = cluster.createSegment(owner, "a");

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -223,6 +224,24 @@ class WriteSetTest {
             fixture.loseLastSlotInBucket2();
 
             fixture.assertTakeoverWaitsForBucket1();
+        });
+    }
+
+    @Test
+    void takeoverThatWaitsForTheLastCopyBacksOff() {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+            fixture.loseLastSlotInBucket2();
+            Container next = fixture.startTakeoverWithoutBucket1();
+            var requestCount = new AtomicLong();
+            fixture.cluster.store.addObserver(_ -> requestCount.incrementAndGet());
+
+            fixture.cluster.sleepMillis(60_000);
+
+            assertThat(requestCount).hasValueLessThan(60 * 30);
+            fixture.setDownBucket(4);
+            fixture.cluster.sleepMillis(5000);
+            assertThat(next.getStatus().state()).isEqualTo(ContainerStatus.State.SERVING);
         });
     }
 

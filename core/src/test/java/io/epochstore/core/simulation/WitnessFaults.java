@@ -38,6 +38,10 @@ final class WitnessFaults {
         return reliable;
     }
 
+    boolean losesData() {
+        return present && !reliable;
+    }
+
     void runStep(History history) {
         if (!present || reliable || !choices.drawOneIn(STEPS_PER_FAULT)) {
             return;

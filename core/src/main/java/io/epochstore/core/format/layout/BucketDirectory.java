@@ -54,7 +54,7 @@ public interface BucketDirectory extends BucketLayout {
     /** Returns whether {@code bucket} is reachable, and not much slower than the other buckets of its role. */
     boolean isHealthy(int bucket);
 
-    /** Returns the median latency of the recent reads of {@code bucket}, if it is measured. */
+    /** Returns the median latency of the recent reads of {@code bucket}, if it is measured. For a log bucket, at most its long-term median. */
     default Optional<Duration> findMedianReadLatency(int bucket) {
         return Optional.empty();
     }

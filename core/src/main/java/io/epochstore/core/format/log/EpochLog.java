@@ -445,6 +445,11 @@ public final class EpochLog implements AutoCloseable {
         pending.needsConfirmation = true;
         if (FenceLease.isLogFast(store.buckets())) {
             recordLateCopies(pending);
+            // If the next slot lacks the same copy, the record that confirms this one can already exclude the bucket.
+            window.stream()
+                    .filter(next -> next.key.offset() == pending.key.offset() + 1 && next.storedMask == pending.storedMask)
+                    .findFirst()
+                    .ifPresent(this::recordLateCopies);
         }
         commitStoredChunks();
     }
