@@ -29,4 +29,9 @@ Requests a second in `DamagedBackoffTest`, five minutes after the damage of a la
 | Three | Lost | 253 | 15.7 |
 | Three | Corrupt | 55 | 3.8 |
 
-A restore or a repair still opens the container within 5 s. `InvariantSensitivityTest` has its original event limit again.
+A restore or a repair still opens the container within 5 s.
+
+## A second loop
+
+With its original event limit, `InvariantSensitivityTest` then failed on another seed. A takeover whose missing slot may be in an unreachable bucket is not `DAMAGED`, and repeated its scans every 0.5 s,
+at about 750 GETs a second. It now doubles that delay up to 16 s, and continues at once when the bucket answers.

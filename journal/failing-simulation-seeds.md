@@ -48,6 +48,25 @@ evicted chunks back too. Such a chunk is looked up in all buckets, and the seed 
 At e7916486, seeds 1547 and 1840 exceeded 3 s. Traces of their requests explain the outliers above: a member of the write set was down, and the new node waited about 2 s until its monitor called the bucket
 unreachable, or was evicted as stalled meanwhile. The lease was a wrong guess. A contender now omits a member whose fence is 200 ms late, under the same condition as an unreachable one: the witness has the log's end.
 
+A replay of c89ac7a3 identified those five failures. In seeds 388, 957, 1482 and 1930, a takeover of 3.2 to 3.8 s waited until a log bucket counted as unreachable, as above. In seed 609, a member of the write set
+was lost for good, and the takeover [waited for it](fence-leases-and-write-sets.md#a-lost-member-and-an-empty-zookeeper) without end.
+
+At 71e84674, seeds 1 to 5,500 had 164,017 takeovers and no failure. About 3,600 further seeds on the commits after it had three:
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 100910 | `fsck` reported a missing journal record | It was right: the injector had removed that last record. The checker restores such a record in its copy, but not over the seal of a contender that had yet to claim. It now does |
+| 101339 | A bucket was retired with live log chunks | The injector removed a whole epoch at the instant of the retirement, and the check then read the epoch before. It now reads a copy with the lost objects |
+| 334 | An acknowledged append was lost | The [remaining fault set](fence-leases-and-write-sets.md#a-lost-member-and-an-empty-zookeeper) of write sets, which the injector now avoids |
+
+The bound of 3 s had little margin, so the variant that reads only proven slots before the wait for a lease was tried again, now that its outliers had an explanation. The table has the slowest fault-free takeover
+of each of 200 seeds with the forced settings above. The new variant also frees its admission while it waits for a member; the two changes were not measured separately.
+
+| Variant | p50, s | p90, s | Maximum, s |
+|---|---:|---:|---:|
+| Before | 2.02 | 2.49 | 3.19 |
+| After | 1.73 | 2.24 | 2.64 |
+
 ## The cluster simulation
 
 At 3b4faa7b, seed 776 of 1,000 failed `StallsAreBounded` with a call of 11.4 s. A container had stalled for 6 s on a node whose log PUTs failed, and was failed over.

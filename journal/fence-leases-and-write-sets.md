@@ -90,6 +90,12 @@ These limit it:
 - When the member returns, its later slots prove the loss. The collector kept those, but deleted the copy at the sealed offset itself, which a new test showed. It now keeps that too.
   A single last slot proves nothing, since every crash can leave one copy of an unacknowledged slot.
 
+The matrix now has a tenth fault, Member down, and 1,024 sets. With three log buckets, 476 lose a slot with serial probes, and 169 more with leases and write sets, of which 23 are new: the supersets of
+Member down with Bucket and Outage, with Bucket and No revocation, and with Content and No revocation. In the last, the omitted member answers a read although it has no fence.
+
+**Wrong guess: history B is too rare for the simulation.** Seed 334 of 1,500 produced it: a bucket that lost objects continuously, a witness that was rolled back, a third bucket that was down, and then a member
+that one node could not reach for 2 s. In the quarter of the runs whose witness loses data, the lossy bucket now keeps a copy that is neither complete nor recorded in the journal. No invariant changed.
+
 A member that hung at its seal, and not at its fence, cost about 2 s. One rule now covers both requests.
 
 ## Why the sets of leases remain
@@ -111,3 +117,28 @@ One simulated node had eight containers, small appends every 7 ms, the emulator'
 Nearly every append of the first 0.33 s of the outage took over 70 ms, and at most 228: it waited for the third copy and for a journal record, until the write set had shrunk. That is 0.55% of a run of 60 s.
 Takeovers took about 860 ms, of which about 450 were an idle wait. The epoch evidently had the lease of 500 ms, not 120. We infer that its claimant had not yet measured a GET in the log's buckets;
 whether real nodes do the same is not checked.
+
+## Timelines of real runs
+
+Temporary instrumentation recorded each second's latencies, and the phases of each commit. Both workloads ran at once, on 16 cores each of an idle machine, once.
+
+| Phase of a commit in `zonal-log` | p50, ms | p99, ms |
+|---|---:|---:|
+| Since the previous log chunk | 20 | 25 |
+| PUTs | 13 | 43 |
+| Waiting for a probe | 0 | 8 |
+| Witness | 2 | 19 |
+
+A quiet second had a p50 of 35 ms and a p99 of 65, so a steady p99 of 70 leaves about 0.5% of the appends for all events. The run had 35.6 and 109, and `zone-outage` had a steady p99 of 169.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The start of the outage | 0.34% of the run's appends exceeded 70 ms in that second | On a fast log, a last copy is late after 50 ms, and the first record can already exclude its bucket. The first of these was in that run; in the simulation it cut the slow period from 0.33 to 0.17 s |
+| The bucket's return | 1.1%, with a p50 of 70 ms in that second. A local profile showed each waiting request verifying the bucket's identity and owner by itself, and 148 deoptimizations | Requests share one verification |
+| A commit interval of 160 ms | The p99 between log chunks was 149 ms in the 10 s after the zone's return, and most slow seconds had a p99 near 200. The median of only seven GETs decided whether the log is fast, so any busy moment slowed the ticks eightfold | A log bucket also has a median over about a thousand GETs |
+| The long lease | 44% of the commits had it, because the first GETs of a process are slow. The crash stall was 1,244 ms | Log buckets always have the short lease |
+
+The lowest short median of the last 30 s was tried first for the third cause. By arithmetic, it takes S3 Standard for fast in a fifth of the time or more, and was not run.
+
+**A wrong change.** The first version of the 50 ms rule cancelled a slot's timers when it counted as late. If the second copy arrived 200 to 250 ms after the first, the slot then never asked for its journal record.
+`LogLossTest` found that hang after it had been committed.

@@ -256,7 +256,9 @@ public final class MonitoredBuckets implements BucketDirectory {
     @Override
     public Optional<Duration> findMedianReadLatency(int bucket) {
         MonitoredBucket monitor = getEntry(bucket).monitor();
-        return record.getRole(bucket) == Role.LOG ? monitor.findLowerMedianReadLatency() : monitor.findMedianReadLatency();
+        return record.getRole(bucket) == Role.LOG
+                ? monitor.findLowerMedianReadLatency()
+                : monitor.findMedianReadLatency();
     }
 
     /** All buckets may be down, so an alternative to an unreachable one must have answered during its stall. */
@@ -361,7 +363,7 @@ public final class MonitoredBuckets implements BucketDirectory {
                 () -> getListedBuckets().contains(index),
                 () -> restorePolicy.getVersion(),
                 () -> openAddedBucket(index),
- environment);
+                environment);
         var entry = new Entry(new MonitoredBucket(verifier, environment), verifier);
         return Objects.requireNonNullElse(entries.compareAndExchange(index, null, entry), entry);
     }

@@ -66,7 +66,8 @@ final class RequestTracker {
         addSample((int) Math.min(FAILURE_MILLIS, elapsedNanos / 1e6 / (1 + sizeBytes / BYTES_PER_BASE_LATENCY)));
         longTermMedianMillis = Math.min(
                 MAX_LONG_TERM_MILLIS,
-                longTermMedianMillis + Math.copySign(LONG_TERM_STEP_MILLIS, samplesMillis[latestIndex] - longTermMedianMillis));
+                longTermMedianMillis
+                        + Math.copySign(LONG_TERM_STEP_MILLIS, samplesMillis[latestIndex] - longTermMedianMillis));
     }
 
     /** Only an {@link ObjectStoreException} counts against the bucket: the caller may have cancelled the request. */
@@ -100,7 +101,8 @@ final class RequestTracker {
 
     /** Like {@link #findMedianLatency}, but at most the median of about the last thousand responses, which a busy second does not raise. */
     synchronized Optional<Duration> findLowerMedianLatency() {
-        return findMedianLatency().map(median -> Duration.ofMillis(Math.min(median.toMillis(), (long) longTermMedianMillis)));
+        return findMedianLatency()
+                .map(median -> Duration.ofMillis(Math.min(median.toMillis(), (long) longTermMedianMillis)));
     }
 
     @GuardedBy("this")

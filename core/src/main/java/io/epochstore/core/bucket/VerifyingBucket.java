@@ -1,10 +1,7 @@
 package io.epochstore.core.bucket;
 
 import static java.util.Objects.requireNonNull;
-import io.epochstore.runtime.Environment;
-import io.epochstore.runtime.Futures;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicReference;
+
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
@@ -13,12 +10,16 @@ import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -54,7 +55,11 @@ final class VerifyingBucket implements ObjectStore {
      * @param policyVersion a change of its value expires the verification
      * @param openAndVerify blocks, and throws {@link ObjectStoreException} unless the bucket may be used
      */
-    VerifyingBucket(BooleanSupplier isListed, LongSupplier policyVersion, Supplier<ObjectStore> openAndVerify, Environment environment) {
+    VerifyingBucket(
+            BooleanSupplier isListed,
+            LongSupplier policyVersion,
+            Supplier<ObjectStore> openAndVerify,
+            Environment environment) {
         this.environment = environment;
         this.isListed = isListed;
         this.policyVersion = policyVersion;

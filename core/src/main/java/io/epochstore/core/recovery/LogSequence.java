@@ -132,7 +132,9 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
         }
         Duration leaseWait = hasLeases ? computeLeaseWait() : Duration.ZERO;
         if (leaseWait.isPositive()) {
-            loader.account().runWithoutAdmission(loader.scheduler(), () -> loader.scheduler().sleep(leaseWait));
+            loader.account()
+                    .runWithoutAdmission(
+                            loader.scheduler(), () -> loader.scheduler().sleep(leaseWait));
         }
         return hasLeases;
     }

@@ -4,11 +4,8 @@ import static io.epochstore.core.bucket.BucketFixture.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
-import java.util.function.BiPredicate;
-import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.core.format.layout.BucketRecord.Role;
+import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
@@ -21,7 +18,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

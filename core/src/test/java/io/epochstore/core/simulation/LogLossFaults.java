@@ -1,18 +1,18 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.simulator.RandomChoices;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalRecord;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
+import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.StoreRequest;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 
 /**

@@ -68,7 +68,8 @@ public record EpochPlacement(int bucketRecordNumber, int recordBucket, int journ
             return false;
         }
         long unusableCount = nextLog.stream()
-                .filter(bucket -> logBuckets.contains(bucket) ? !buckets.isReachable(bucket) : !buckets.isHealthy(bucket))
+                .filter(bucket ->
+                        logBuckets.contains(bucket) ? !buckets.isReachable(bucket) : !buckets.isHealthy(bucket))
                 .count();
         return buckets.isReachable(journalBucket) && unusableCount <= nextLog.size() / 2;
     }

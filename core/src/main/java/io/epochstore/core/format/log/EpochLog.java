@@ -447,7 +447,8 @@ public final class EpochLog implements AutoCloseable {
             recordLateCopies(pending);
             // If the next slot lacks the same copy, the record that confirms this one can already exclude the bucket.
             window.stream()
-                    .filter(next -> next.key.offset() == pending.key.offset() + 1 && next.storedMask == pending.storedMask)
+                    .filter(next ->
+                            next.key.offset() == pending.key.offset() + 1 && next.storedMask == pending.storedMask)
                     .findFirst()
                     .ifPresent(this::recordLateCopies);
         }

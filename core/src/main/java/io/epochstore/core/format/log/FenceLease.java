@@ -65,7 +65,12 @@ public final class FenceLease {
      * count as fast, since the first GETs of a process are slow on any store, and an epoch keeps its duration for hours.
      */
     public static Duration chooseDuration(BucketDirectory buckets) {
-        return isLogFast(buckets) || !buckets.getRecord().listActive(BucketRecord.Role.LOG).isEmpty() ? FAST_LOG_DURATION : MAX_DURATION;
+        return isLogFast(buckets)
+                        || !buckets.getRecord()
+                                .listActive(BucketRecord.Role.LOG)
+                                .isEmpty()
+                ? FAST_LOG_DURATION
+                : MAX_DURATION;
     }
 
     /** Returns whether the recent GETs of most log buckets were fast. Unlike a log PUT, they have no large body. Thread-safe. */
