@@ -69,6 +69,9 @@ public final class CapacityEstimator {
     private long medianMeanDelayMillis;
     private double meanActiveLoad;
 
+    /** The lowest recent median, which is that of the store without queues. It rises by 1 ms a second. */
+    private double storeDelayMillis;
+
     /** When a limit was first seen in the assignment. A planned one may never be written. */
     private record Change(long limitBytesPerSecond, long timeNanos) {}
 
@@ -86,6 +89,8 @@ public final class CapacityEstimator {
         baselineMillis = Math.max(
                 (double) Math.min(MAX_BASELINE.toMillis(), computeMedian(active, CommitSummary::getPeakDelayMillis)),
                 baselineMillis - BASELINE_DECAY_MILLIS_PER_SECOND * (double) (nowNanos - baselineNanos) / 1e9);
+        storeDelayMillis =
+                Math.min((double) medianMeanDelayMillis, storeDelayMillis + (double) (nowNanos - baselineNanos) / 1e9);
         baselineNanos = nowNanos;
         return members.stream()
                 .filter(member -> isSaturated(peers.apply(member)))
@@ -144,10 +149,12 @@ public final class CapacityEstimator {
                 && getSummary(member).getSustainedDelayMillis() <= SPARE_CAPACITY_DELAY.toMillis();
     }
 
-    /** Returns whether the commits of {@code member} are slow, and slower than most members'. */
+    /** Returns whether {@code member} commits much more slowly than the store allows. If all do, any move adds to an overload. */
     public boolean isDelayed(PeerHealth member) {
-        return getSummary(member).getMeanDelayMillis()
-                > Math.max(SPARE_CAPACITY_DELAY.toMillis(), medianMeanDelayMillis);
+        CommitSummary summary = getSummary(member);
+        return carriesLoad(member)
+                && (double) Math.max(summary.getMeanDelayMillis(), summary.getSustainedDelayMillis())
+                        > Math.max((double) SPARE_CAPACITY_DELAY.toMillis(), MEAN_OUTLIER_FACTOR * storeDelayMillis);
     }
 
     /** Lowers the limits of {@code overloadedMembers}, raises the others, and reduces each weight in {@code entries} to its limit. */

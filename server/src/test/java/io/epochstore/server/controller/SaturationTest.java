@@ -109,6 +109,7 @@ class SaturationTest {
         cluster.setDemandFactor(3);
         cluster.runForSeconds(30);
         assertThat(cluster.getFailoverCount()).isZero();
+        assertThat(cluster.getHandoffCount()).isZero();
 
         cluster.setDemandFactor(1);
         cluster.runForSeconds(90);
