@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
@@ -65,7 +66,7 @@ public final class CapacityEstimator {
 
     private final Map<Long, Change> changesByMember = new HashMap<>();
     private double baselineMillis;
-    private long baselineNanos;
+    private OptionalLong updateNanos = OptionalLong.empty();
     private long medianMeanDelayMillis;
     private double meanActiveLoad;
 
@@ -77,6 +78,7 @@ public final class CapacityEstimator {
 
     /** Updates the medians that the other methods use, and returns the saturated members. One that commits nothing is stalled instead. */
     public Set<Long> findSaturatedMembers(Collection<Long> members, LongFunction<PeerHealth> peers, long nowNanos) {
+        double elapsedSeconds = (double) (nowNanos - updateNanos.orElse(nowNanos)) / 1e9;
         List<PeerHealth> active = members.stream()
                 .map(peers::apply)
                 .filter(health -> getSummary(health).getPeakDelayMillis() > 0)
@@ -88,10 +90,9 @@ public final class CapacityEstimator {
                 .orElse(0);
         baselineMillis = Math.max(
                 (double) Math.min(MAX_BASELINE.toMillis(), computeMedian(active, CommitSummary::getPeakDelayMillis)),
-                baselineMillis - BASELINE_DECAY_MILLIS_PER_SECOND * (double) (nowNanos - baselineNanos) / 1e9);
-        storeDelayMillis =
-                Math.min((double) medianMeanDelayMillis, storeDelayMillis + (double) (nowNanos - baselineNanos) / 1e9);
-        baselineNanos = nowNanos;
+                baselineMillis - BASELINE_DECAY_MILLIS_PER_SECOND * elapsedSeconds);
+        storeDelayMillis = Math.min((double) medianMeanDelayMillis, storeDelayMillis + elapsedSeconds);
+        updateNanos = OptionalLong.of(nowNanos);
         return members.stream()
                 .filter(member -> isSaturated(peers.apply(member)))
                 .collect(Collectors.toSet());
