@@ -13,4 +13,4 @@
 - **Cost.** The budget, and a container's share of it, can be exceeded by one request, whose payload is already in memory. If that container then stalls and the
   request is over half the budget, the node's other containers are refused until it continues or moves.
 - **Tests.** `AppendMemoryTest.overlappingSmallRequestsDoNotStarveABatchThatNeedsTheWholeBudget` and `onlyOneRequestExceedsTheLimitWhateverItsSize`,
-  `AppendWindowTest.lightTenantDoesNotBlockAStreamWhoseRequestsExceedTheBudget`, and the simulation's `WideBatchClient`.
+  `AppendCreditsTest.lightTenantDoesNotBlockAStreamWhoseRequestsExceedTheBudget`, and the simulation's `WideBatchClient`.

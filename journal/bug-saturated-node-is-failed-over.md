@@ -13,4 +13,6 @@
 
 ## Closed
 
-Calls start from [fair queues](credits.md), 128 between two reads of the sockets. The test's tasks now pass that queue, and `FairCallTest` sends real calls.
+Calls start from [fair queues](credits.md), 128 between two reads of the sockets. `FairCallTest` sends real calls.
+For a while the test's tasks entered through that queue, which was narrower than the bug. It again submits them to the pool itself too, whose `execute` now passes a fair queue that serial executors bypass.
+Both variants then failed on a loaded machine: 128 tasks of 1 ms delayed each hop of a peer probe, and the node was excluded. A slice now also ends after 2 ms.

@@ -1,4 +1,4 @@
-# Transfers on a saturated link evicted each other (partly open)
+# Transfers on a saturated link evicted each other
 
 - **Found by** an independent model tester of the clients.
 - **Symptom.** Over a shared link of 100 Mbit/s, none of 40 concurrent appends of 16 MiB was acknowledged in 120 s, and a third to a half of
@@ -13,10 +13,11 @@
   request's buffer: partly received requests would fill the budget and deadlock.
 - **Cost.** An authorized client keeps 16 MiB of `requests` with 140 kB/s instead of 1 MB/s. Waiting requests poll every 100 ms, in no order.
   Refused reads are still fetched again, 57,542 times in that run.
-- **Still open.** An append over gRPC, which includes a forwarded one, is refused instead of waiting: its stream has a window of 8 MiB before the
-  node knows its size. From the code, evictions also remain if ten appends of 16 MiB share less than about 11 Mbit/s, and for a subscriber on the
-  frame transport that receives under 256 KiB/s while `deliveries` is full.
+- **gRPC.** A stream had a window of 8 MiB before the node knew the size of its message, and a window cannot be revoked. It now starts at 128 KiB, and grows with the bytes of small messages in the last 0.5 s.
+  A message above 512 KiB gets window only for a reservation, and only while gRPC reads it. That costs it one round trip. A stream that changes from fast small messages to large ones can still be refused once.
+- **Limits that remain.** From the code, ten appends of 16 MiB that share less than about 11 Mbit/s are evicted, and so is a subscriber on the
+  frame transport that receives under 256 KiB/s while `deliveries` is full. The node cannot tell them from clients that hold memory on purpose.
 - **Tests.** `FrameConnectionTest.largeRequestsOnASaturatedLinkWaitForMemory`, `EvictingBudgetTest` and
-  `ListenerMemoryTest.progressOfAConnectionProtectsOnlyItsStreamsWithAnOpenWindow`. `ListenerMemoryTest.largeGrpcAppendsWaitForMemory` is an expected failure.
+  `ListenerMemoryTest.progressOfAConnectionProtectsOnlyItsStreamsWithAnOpenWindow`. `ListenerMemoryTest.largeGrpcAppendsWaitForMemory` covers gRPC.
 - **Regression.** An independent model tester's 14 slow uploads filled the budget, and delayed other appends of 1 MiB or more by 75 s. With ten, the delay was 64 s
   instead of 0.4 s. The fix stays, since 60 slow clients now all succeed, of which 33 failed before. This delay has no test.

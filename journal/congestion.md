@@ -95,6 +95,24 @@ took 1.8 s for the controller and 2.2 s for a node. One node was still falsely s
 When one of these runs exhausted its file descriptors, the controller changed 35 times. Any failed connection counts as a refusal, and a
 member that had been failed over could claim at once. It now waits until the controller has no session, or its node id has registered again.
 
+## One limit for the node's link
+
+On 15 machines, a third could send only 120 of the 270 MB/s that they needed. Appends waited up to 70 s, and 39 handoffs timed out. `TransferLimit` existed once for each of 22 buckets. Each kept a whole pack in flight,
+found that its own decrease cured nothing, and concluded that the store was slow. Nothing limited log PUTs, and up to 35% of them were hedged into the same queue.
+
+The limit is now the node's. It also withholds permits for log chunks beyond 16 MiB in flight, and defers hedges. One node with 20 buckets behind 50 MB/s was offered 14 MB/s, and 42 MB/s for 25 s; one run each:
+
+| | Worst p99 of a second | Backlog drained at | Requests in flight | Slowest small GET |
+|---|---|---|---|---|
+| Before | 43.8 s | 88 s | 476 | 1.6 s |
+| After | 23.6 s | 78 s | 221 | 1.0 s |
+
+While the log alone fills the link, a decrease still cures too little, and the baseline rises. Each bucket may always have one log PUT in flight, so that one whose PUTs hang stops no other.
+A credit for the node's unacknowledged appends was not built: it cannot tell a slow store from a slow link, and would slow the recovery from an outage.
+
+The same runs showed two more causes, which were changed without a measurement. A random first delay had spread the checkpoints of 17 containers over only 60% of their period, so they now reserve time slots.
+And light tenants were read up to the level of the pool at which appends are refused, so one node refused 8,782 of them in 100 s.
+
 ## A later run
 
 Each scenario ran once, on a machine whose cores were shared with other tests. The backlog did not drain, and appends timed out. The cause was not traced.

@@ -21,9 +21,16 @@ Appends pass no new queue, and a queued call starts in a task of the loop that r
 - **A limit on running queries.** Those of one slow container would hold all of it. Slices bound the rate of starts instead, and the loop clocks them.
 - **Continuing a slice as a task.** Netty runs new tasks for up to 1 s before it reads its sockets again, but takes timers only once in each pass.
 - **Explicit credit messages for appends.** Released and plain gRPC clients send without them, so the node needs its budget and the paused socket in any case.
-  `AppendWindow`, which adapts a tenant's credit to the latency of others, and `SendWindow`, which limits resends to one refusing container, therefore stay.
-- **Credits for large gRPC appends**, so [that bug](bug-slow-transfers-evict-each-other.md) stays open. An HTTP/2 window cannot be revoked, so the node would have to advertise
-  about 256 KiB instead of 8 MiB, and extend it after a reservation. That limits a stream of small messages to 5 MB/s at a round trip of 50 ms, unless a second pool of credits is added.
+
+## The last two windows
+
+| Class | Lines | Replacement | Lines |
+|---|---|---|---|
+| `AppendWindow`, with a decrease, a validation and a cubic growth | 166 | `AppendCredits`: once in a round trip, the credit becomes what the heaviest tenant holds, times 380 ms over a light tenant's latency. It also took over the attribution from both transports, and the wait for [compaction](compaction-pacing.md) | 152 |
+| `SendWindow`, and the balance of `UploadCredits` | 54 and 78 | One `Credit`, which both use | 45 and 62, and 20 in the queue |
+
+The client's policy after `OVERLOADED` is unchanged. A credit that only acknowledgements earn would restart from a probe after each wait for memory, which had [already failed](congestion.md#the-send-window).
+A credit that decays in a fixed time was rejected for the node too: it throttles a heavy tenant whenever the store is slower than that time. [Large gRPC appends](bug-slow-transfers-evict-each-other.md) now have credits.
 
 ## Overload on a real node
 
@@ -35,7 +42,7 @@ One run on a shared, busy machine. The node had one core together with three bus
 | GB in packs | 0.7 | 1.7 | 3.2 | 4.8 | 6.0 | 6.9 | 8.2 | 9.6 |
 
 Throughput does not decay, but its noise is far above the 10% that was the target. Compaction does not keep pace. On one whole core, ingest alone reaches over 250 MB/s,
-and 132 MB/s with its compaction. A node that is bound by its CPU can therefore keep either its peak or its pace. It keeps its peak until the [backlog](compaction-backlog.md) slows the writers.
+and 132 MB/s with its compaction. A node that is bound by its CPU can therefore keep either its peak or its pace. It then kept its peak; now it [keeps its pace](compaction-pacing.md).
 
 An earlier run with appends of 1 KiB measured only its generator, whose heap reached 35 GB.
 

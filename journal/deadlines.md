@@ -26,8 +26,12 @@ was never replaced because it still delivered something.
 
 - The deadline does not reach the store scheduler as a value. A client's timeout cancels its call, and that cancels the reads. The 80 s assume the default timeout.
 - The retries of `Rereader` and `OwnerObjectStore` stay. They decide whether an object is damaged, which must not depend on one caller's deadline.
-- A path that limits the rate without delaying a probe by 1 s is kept.
-- A forwarded read on a slow link from the owner to the relay still stalls, since the relay passes on only whole messages.
+
+## Later changes
+
+- **A path that limits the rate** delays no small probe. Once in 10 s, the comparison now sends what the path has acknowledged in 2 s, at most 4 MiB. A fixed size would have missed every faster path,
+  and trying the relay without a comparison would have doubled the load of a node that is merely overloaded. An older node refuses such a probe at once, and the path stays.
+- **A forwarded read** looked silent behind a slow link to the relay, which passes on only whole messages of 1 MiB. The owner now sends it responses of 16 KiB. The test checks their size; no slow link was run.
 
 ## Cost
 

@@ -25,6 +25,7 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
     private final Set<ContainerAppendQueue> attachedQueues = new LinkedHashSet<>();
     private final Set<ContainerAppendQueue> scheduledQueues = new LinkedHashSet<>();
     private long unansweredCount;
+    private long answeredBytes;
     private boolean sendScheduled;
     private boolean blocked;
 
@@ -71,6 +72,17 @@ final class AppendStream implements NodeCall.Handler<AppendResponse> {
     public boolean isLate() {
         long nowNanos = pipeline.getLoop().nanoTime();
         return attachedQueues.stream().anyMatch(queue -> queue.hasLateAppend(nowNanos));
+    }
+
+    void addAnsweredBytes(int sizeBytes) {
+        answeredBytes += sizeBytes;
+    }
+
+    @Override
+    public long pollAnsweredBytes() {
+        long polledBytes = answeredBytes;
+        answeredBytes = 0;
+        return polledBytes;
     }
 
     @Override

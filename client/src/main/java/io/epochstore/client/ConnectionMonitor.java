@@ -17,6 +17,7 @@ final class ConnectionMonitor implements NodeCall.Observer {
     private static final int PING_TICKS = 3;
     private static final int MIN_STALL_TICKS = 6;
     private static final int MAX_STALL_TICKS = 60;
+    private static final int RATE_SMOOTHING_TICKS = 10;
 
     private final CallTarget target;
     private final NodeCall.Observer owner;
@@ -25,6 +26,7 @@ final class ConnectionMonitor implements NodeCall.Observer {
     private int silentTicks;
     private int pendingPingTicks;
     private long lateTicks;
+    private double bytesPerTick;
 
     /** A response that is arriving prevents a stall, but not the pings, without which the node's keepalive would time out behind it. */
     private long ticksWithoutInput;
@@ -64,9 +66,16 @@ final class ConnectionMonitor implements NodeCall.Observer {
         return pendingPingTicks > 0 && lateTicks > 0;
     }
 
+    /** Returns the recent rate of acknowledged appends. */
+    double getBytesPerSecond() {
+        return bytesPerTick * 1000 / (double) TICK.toMillis();
+    }
+
     void onTick() {
         ticksWithoutInput++;
+        bytesPerTick -= bytesPerTick / RATE_SMOOTHING_TICKS;
         for (NodeCall<?, ?> call : calls) {
+            bytesPerTick += (double) call.pollAnsweredBytes() / RATE_SMOOTHING_TICKS;
             if (call.pollInput()) {
                 ticksWithoutInput = 1;
             }

@@ -35,12 +35,17 @@ final class ContainerAppendQueue {
     /** Longer than a takeover, so that only a fault of the store or of the path causes it. */
     private static final Duration LATE_DELAY = Duration.ofSeconds(5);
 
+    private static final long MIN_CREDIT_BYTES = 256 << 10;
+    private static final long PROBE_BYTES = 16 << 10;
+
     private final AppendPipeline pipeline;
     private final int containerId;
     private final int connectionIndex;
     private final ContainerRoute route;
     private final Backoff backoff = new Backoff();
-    private final SendWindow window = new SendWindow();
+
+    /** Unlimited until an overload, since every refused byte is sent again. It grows by half with each round trip. */
+    private final Credit credit = new Credit(MIN_CREDIT_BYTES, Double.POSITIVE_INFINITY);
 
     // From oldest to newest, appends are in awaitingRetry, inFlight and unsent. Any of them may already be resolved.
     private final Deque<PendingAppend> awaitingRetry = new ArrayDeque<>();
@@ -54,6 +59,7 @@ final class ContainerAppendQueue {
     private @Nullable ErrorReason refusal;
 
     private long firstInFlightSerial;
+    private long consecutiveOverloadCount;
     private @Nullable AppendStream stream;
     private NodeTransport.@Nullable Timer backoffTimer;
     private @Nullable ErrorDetail lastError;
@@ -64,6 +70,7 @@ final class ContainerAppendQueue {
         this.connectionIndex = connectionIndex;
         this.route = route;
         route.addListener(this::onRouteChange);
+        removeCreditLimit();
     }
 
     static int getContainerOfRequest(long requestId) {
@@ -96,7 +103,7 @@ final class ContainerAppendQueue {
         if (!sender.equals(stream) || isRetryPending() || isAwaitingOldOwner()) {
             return false;
         }
-        while (!unsent.isEmpty() && window.hasRoom()) {
+        while (!unsent.isEmpty() && hasCredit()) {
             if (!batch.hasRoom(unsent.element().payload.size(), unsent.element().annotation)) {
                 return true;
             }
@@ -106,7 +113,7 @@ final class ContainerAppendQueue {
                 batch.addAppend(append.writer.createHeader(append, requestId), append.payload, append.annotation);
                 append.ambiguousAttemptCount++;
                 inFlight.add(append);
-                window.recordSend(append.sizeBytes);
+                credit.addSpent(append.sizeBytes);
             }
         }
         return false;
@@ -126,20 +133,27 @@ final class ContainerAppendQueue {
         }
         if (refusal == null && reply.hasError() && Errors.isRetryable(reply.getError())) {
             refusal = reply.getError().getReason();
-            if (refusal == ErrorReason.OVERLOADED) {
-                window.recordOverload();
+            if (refusal == ErrorReason.OVERLOADED && ++consecutiveOverloadCount == 1) {
+                credit.limitEarned(Math.max(0, credit.getSpent() / 2.0 - MIN_CREDIT_BYTES));
             }
         }
         if (serial > firstInFlightSerial) {
             earlyReplies.put(serial, reply);
             return;
         }
-        boolean windowWasFull = !window.hasRoom();
+        boolean wasExhausted = !hasCredit();
         AppendReply next = reply;
         while (next != null) {
             firstInFlightSerial++;
             PendingAppend append = inFlight.remove();
-            window.recordReply(append.sizeBytes, refusal == null && !next.hasError());
+            credit.addSpent(-append.sizeBytes);
+            if (refusal == null && !next.hasError()) {
+                consecutiveOverloadCount = 0;
+                credit.addEarned(append.sizeBytes / 2.0, /* nowNanos= */ 0);
+            }
+            if (stream != null) {
+                stream.addAnsweredBytes(append.sizeBytes);
+            }
             applyReply(append, next);
             next = earlyReplies.isEmpty() ? null : earlyReplies.remove(firstInFlightSerial);
         }
@@ -147,7 +161,7 @@ final class ContainerAppendQueue {
             onRouteChange();
         } else if (inFlight.isEmpty() && isRetryPending()) {
             retryAfterBackoff();
-        } else if (inFlight.isEmpty() || (windowWasFull && window.hasRoom())) {
+        } else if (inFlight.isEmpty() || (wasExhausted && hasCredit())) {
             requestSend();
         }
     }
@@ -226,6 +240,16 @@ final class ContainerAppendQueue {
         }
     }
 
+    /** A node that refuses the resend too waits for memory, which says nothing about its rate. It gets only a probe. */
+    private boolean hasCredit() {
+        return consecutiveOverloadCount > 1 ? credit.getSpent() < PROBE_BYTES : credit.hasRoom(/* nowNanos= */ 0);
+    }
+
+    private void removeCreditLimit() {
+        consecutiveOverloadCount = 0;
+        credit.addEarned(Double.POSITIVE_INFINITY, /* nowNanos= */ 0);
+    }
+
     private boolean isRetryPending() {
         return refusal != null || !awaitingRetry.isEmpty();
     }
@@ -246,7 +270,7 @@ final class ContainerAppendQueue {
             return;
         }
         if (stream == null || !stream.getAddress().equals(route.getAddress())) {
-            window.removeLimit();
+            removeCreditLimit();
             rewind();
             requestSend();
         }
@@ -275,7 +299,7 @@ final class ContainerAppendQueue {
         firstInFlightSerial += inFlight.size();
         earlyReplies.clear();
         refusal = null;
-        window.clearInFlight();
+        credit.addSpent(-credit.getSpent());
         awaitingRetry.addAll(inFlight);
         inFlight.clear();
         while (!awaitingRetry.isEmpty()) {

@@ -88,6 +88,10 @@ final class NodeCall<Q, R> {
         return handler.isLate();
     }
 
+    long pollAnsweredBytes() {
+        return handler.pollAnsweredBytes();
+    }
+
     /** Returns whether any bytes of a response have arrived since the last call of this method. */
     boolean pollInput() {
         return inputReceived.getAndSet(false);
@@ -224,6 +228,11 @@ final class NodeCall<Q, R> {
         /** Returns whether a request on a stream has waited so long that another path should be considered. */
         default boolean isLate() {
             return false;
+        }
+
+        /** Returns the size of the appends that have been answered since the last call of this method. */
+        default long pollAnsweredBytes() {
+            return 0;
         }
 
         /** Returns false while the call is an idle stream, whose silence says nothing about the node. */

@@ -1,32 +1,52 @@
 package io.epochstore.client;
 
+import io.epochstore.protocol.ProtocolLimits;
 import io.grpc.Status;
 import java.time.Duration;
 
 /**
  * Finds out whether a relay reaches an owner much sooner than the client does. A slow owner, or a slow link of the client itself,
  * delays both paths. Confined to the event loop.
+ *
+ * <p>A path can limit the rate without delaying a small probe. Some probes therefore carry what the path has recently delivered
+ * in twice their timeout.
  */
 final class PathComparison {
-    private static final Duration SLOW_DIRECT_DELAY = Duration.ofSeconds(1);
-    private static final Duration FAST_RELAY_DELAY = Duration.ofMillis(250);
+    private static final Duration MAX_DIRECT_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration MIN_DIRECT_TIMEOUT = Duration.ofMillis(400);
+    private static final int MIN_RELAY_SPEEDUP = 4;
+    private static final int TIMEOUTS_PER_TRANSFER = 2;
 
-    private final ProbeCall directProbe;
-    private final ProbeCall relayProbe;
+    /** Bounds what large probes add to the load of an owner that is slow itself. */
+    private static final Duration LARGE_PROBE_INTERVAL = Duration.ofSeconds(10);
+
+    private final CallDispatcher dispatcher;
+    private long nextLargeProbeNanos;
+    private ProbeCall probe;
 
     PathComparison(CallDispatcher dispatcher) {
-        directProbe = new ProbeCall(dispatcher, SLOW_DIRECT_DELAY);
-        relayProbe = new ProbeCall(dispatcher, FAST_RELAY_DELAY);
+        this.dispatcher = dispatcher;
+        nextLargeProbeNanos = dispatcher.getLoop().nanoTime();
+        probe = new ProbeCall(dispatcher, MAX_DIRECT_TIMEOUT);
     }
 
     boolean isPending() {
-        return directProbe.isPending() || relayProbe.isPending();
+        return probe.isPending();
     }
 
-    void comparePaths(CallTarget direct, CallTarget relay, Runnable onRelayFaster) {
-        directProbe.sendPaddedPing(direct, directCode -> {
+    /** {@code bytesPerSecond} is the recent rate of acknowledgements on the {@code direct} path. */
+    void comparePaths(CallTarget direct, CallTarget relay, double bytesPerSecond, Runnable onRelayFaster) {
+        double transferBytes = tryStartLargeProbe() ? TIMEOUTS_PER_TRANSFER * bytesPerSecond : 0;
+        int paddingBytes = (int) Math.max(
+                ProbeCall.PADDING_BYTES, Math.min(ProtocolLimits.MAX_PING_PADDING_BYTES, transferBytes));
+        Duration timeout = Duration.ofMillis((long) Math.max(
+                (double) MIN_DIRECT_TIMEOUT.toMillis(),
+                (double) MAX_DIRECT_TIMEOUT.toMillis() * paddingBytes / Math.max(paddingBytes, transferBytes)));
+        probe = new ProbeCall(dispatcher, timeout);
+        probe.sendPaddedPing(direct, paddingBytes, directCode -> {
             if (directCode == Status.Code.DEADLINE_EXCEEDED) {
-                relayProbe.sendPaddedPing(relay, relayCode -> {
+                probe = new ProbeCall(dispatcher, timeout.dividedBy(MIN_RELAY_SPEEDUP));
+                probe.sendPaddedPing(relay, paddingBytes, relayCode -> {
                     if (relayCode == Status.Code.OK) {
                         onRelayFaster.run();
                     }
@@ -36,7 +56,15 @@ final class PathComparison {
     }
 
     void cancel() {
-        directProbe.cancel();
-        relayProbe.cancel();
+        probe.cancel();
+    }
+
+    private boolean tryStartLargeProbe() {
+        long nowNanos = dispatcher.getLoop().nanoTime();
+        if (nowNanos - nextLargeProbeNanos < 0) {
+            return false;
+        }
+        nextLargeProbeNanos = nowNanos + LARGE_PROBE_INTERVAL.toNanos();
+        return true;
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.PingRequest;
@@ -13,9 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs one unary call at a time, with a timeout and no retry, and reports only its status. Confined to the event loop. */
 final class ProbeCall {
     /** Exceeds an Ethernet packet. A larger one would time out on slow links that are usable. */
-    private static final PingRequest PADDED_PING = PingRequest.newBuilder()
-            .setPadding(ByteString.copyFrom(new byte[2 << 10]))
-            .build();
+    static final int PADDING_BYTES = 2 << 10;
 
     private final CallDispatcher dispatcher;
     private final Duration timeout;
@@ -46,7 +45,14 @@ final class ProbeCall {
 
     /** Sends a ping that needs large packets in both directions. */
     void sendPaddedPing(CallTarget target, Consumer<Status.Code> listener) {
-        sendRequest(target, SegmentServiceGrpc.getPingMethod(), PADDED_PING, listener);
+        sendPaddedPing(target, PADDING_BYTES, listener);
+    }
+
+    void sendPaddedPing(CallTarget target, int paddingBytes, Consumer<Status.Code> listener) {
+        PingRequest request = PingRequest.newBuilder()
+                .setPadding(UnsafeByteOperations.unsafeWrap(new byte[paddingBytes]))
+                .build();
+        sendRequest(target, SegmentServiceGrpc.getPingMethod(), request, listener);
     }
 
     /** Replaces the pending call, if there is one. A timeout has the code {@code DEADLINE_EXCEEDED}. */

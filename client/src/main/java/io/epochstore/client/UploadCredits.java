@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import java.util.stream.Stream;
+import java.util.List;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -16,10 +18,13 @@ final class UploadCredits {
     private static final long INITIAL_BYTES = 4 << 20;
 
     private final double decayNanos;
-    private final Balance total = new Balance();
+    private final Credit totalCount;
+    private final Credit totalBytes;
 
     UploadCredits(Duration requestTimeout) {
         decayNanos = (double) TimeUnit.NANOSECONDS.convert(requestTimeout) / TIMEOUT_DIVISOR;
+        totalCount = new Credit(INITIAL_COUNT, decayNanos);
+        totalBytes = new Credit(INITIAL_BYTES, decayNanos);
     }
 
     Upload addUpload() {
@@ -28,51 +33,27 @@ final class UploadCredits {
 
     /** The credit of one writer. */
     final class Upload {
-        private final Balance own = new Balance();
+        private final Credit ownCount = new Credit(INITIAL_COUNT, decayNanos);
+        private final Credit ownBytes = new Credit(INITIAL_BYTES, decayNanos);
 
         private Upload() {}
 
         void setUnacknowledged(long count, long bytes) {
-            total.usedCount += count - own.usedCount;
-            total.usedBytes += bytes - own.usedBytes;
-            own.usedCount = count;
-            own.usedBytes = bytes;
+            long deltaCount = count - ownCount.getSpent();
+            long deltaBytes = bytes - ownBytes.getSpent();
+            List.of(ownCount, totalCount).forEach(credit -> credit.addSpent(deltaCount));
+            List.of(ownBytes, totalBytes).forEach(credit -> credit.addSpent(deltaBytes));
         }
 
         /** One append always has room, so an upload waits only for its own acknowledgements. */
         boolean hasRoom(long nowNanos) {
-            return own.usedCount == 0 || (own.hasRoom(nowNanos) && total.hasRoom(nowNanos));
+            return ownCount.getSpent() == 0
+                    || Stream.of(ownCount, ownBytes, totalCount, totalBytes).allMatch(credit -> credit.hasRoom(nowNanos));
         }
 
         void recordAcknowledgement(int sizeBytes, long nowNanos) {
-            own.addCredit(sizeBytes, nowNanos);
-            total.addCredit(sizeBytes, nowNanos);
-        }
-    }
-
-    private final class Balance {
-        long usedCount;
-        long usedBytes;
-        private double earnedCount;
-        private double earnedBytes;
-        private long updateNanos;
-
-        boolean hasRoom(long nowNanos) {
-            applyDecay(nowNanos);
-            return usedCount < INITIAL_COUNT + earnedCount && usedBytes < INITIAL_BYTES + earnedBytes;
-        }
-
-        void addCredit(int sizeBytes, long nowNanos) {
-            applyDecay(nowNanos);
-            earnedCount++;
-            earnedBytes += sizeBytes;
-        }
-
-        private void applyDecay(long nowNanos) {
-            double factor = earnedCount == 0 ? 0 : StrictMath.exp((updateNanos - nowNanos) / decayNanos);
-            earnedCount *= factor;
-            earnedBytes *= factor;
-            updateNanos = nowNanos;
+            List.of(ownCount, totalCount).forEach(credit -> credit.addEarned(1, nowNanos));
+            List.of(ownBytes, totalBytes).forEach(credit -> credit.addEarned(sizeBytes, nowNanos));
         }
     }
 }

@@ -68,6 +68,29 @@ class OwnerPathTest extends ScriptedClusterFixture {
     }
 
     @Test
+    void forwardsAppendsIfThePathLimitsTheirRateWithoutDelayingSmallProbes() throws Exception {
+        try (var proxy = new SilencingProxy(nodeC)) {
+            SegmentWriter writer = openWriterAt(proxy.getAddress());
+            proxy.setBytesPerSecond(300_000);
+            for (int count = 0; count < 300; count++) {
+                assertThat(writer.append(new byte[40_000])).isNotDone();
+            }
+
+            long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(22);
+            while (nodeA.appends.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+                var exchange = nodeC.appends.poll(10, TimeUnit.MILLISECONDS);
+                if (exchange != null) {
+                    exchange.request()
+                            .getAppendsList()
+                            .forEach(header -> new ScriptedNode.ReceivedAppend(header, ByteString.EMPTY, exchange).acknowledge(0));
+                }
+            }
+
+            assertThat(nodeA.appends.isEmpty()).as("the relay has no append").isFalse();
+        }
+    }
+
+    @Test
     void keepsAConnectionOnWhichAResponseIsArriving() throws Exception {
         try (var proxy = new SilencingProxy(nodeC)) {
             openWriterAt(proxy.getAddress());

@@ -25,6 +25,9 @@ public final class ProtocolLimits {
     /** The maximum payload size of one response of {@code SubscribePrefix}. */
     public static final int MAX_PREFIX_PAYLOAD_BYTES = 2 << 20;
 
+    /** The maximum padding of a ping. */
+    public static final int MAX_PING_PADDING_BYTES = 4 << 20;
+
     /** The maximum size of a request that has no batch. */
     public static final int MAX_SIMPLE_REQUEST_BYTES = 16 << 10;
 

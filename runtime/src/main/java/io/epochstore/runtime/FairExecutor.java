@@ -1,5 +1,6 @@
 package io.epochstore.runtime;
 
+import java.util.function.LongSupplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,10 +18,15 @@ import org.jspecify.annotations.Nullable;
  * heartbeats, by one slice. Each later slice is a timer, because an event loop reads its sockets before it runs those.
  */
 public final class FairExecutor {
+    /** The tenant of work that no client has requested. */
+    public static final String NO_TENANT = "";
+
     private static final int SLICE_ACTION_COUNT = 128;
+    private static final long SLICE_NANOS = 2_000_000;
 
     private final Executor executor;
     private final Executor timers;
+    private final LongSupplier nanoClock;
 
     /** The tenant whose turn it is comes first. No queue is empty. */
     @GuardedBy("this")
@@ -30,11 +36,12 @@ public final class FairExecutor {
     private boolean isSliceScheduled;
 
     public FairExecutor(SerialExecutor executor) {
-        this(executor, slice -> executor.schedule(Duration.ZERO, slice));
+        this(executor, slice -> executor.schedule(Duration.ZERO, slice), /* nanoClock= */ () -> 0);
     }
 
-    /** {@code timers} schedules an action without a delay on the thread of {@code executor}. */
-    public FairExecutor(Executor executor, Executor timers) {
+    /** {@code timers} schedules an action without a delay on the thread of {@code executor}. {@code nanoClock} also bounds the duration of a slice. */
+    public FairExecutor(Executor executor, Executor timers, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.executor = executor;
         this.timers = timers;
     }
@@ -52,8 +59,9 @@ public final class FairExecutor {
 
     /** The exception of an action goes to the executor, and ends the slice. */
     private void runSlice() {
+        long startNanos = nanoClock.getAsLong();
         try {
-            for (int count = 0; count < SLICE_ACTION_COUNT; count++) {
+            for (int count = 0; count < SLICE_ACTION_COUNT && nanoClock.getAsLong() - startNanos < SLICE_NANOS; count++) {
                 Runnable action = pollAction();
                 if (action == null) {
                     return;

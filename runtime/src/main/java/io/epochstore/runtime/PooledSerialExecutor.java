@@ -1,5 +1,6 @@
 package io.epochstore.runtime;
 
+import java.util.concurrent.Executor;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -12,18 +13,20 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** A serial executor that borrows one thread of a shared pool while it has actions to run. */
 final class PooledSerialExecutor implements SerialExecutor {
     private final ScheduledExecutorService pool;
+    private final Executor directExecutor;
     private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
     private final AtomicInteger pendingCount = new AtomicInteger();
 
     PooledSerialExecutor(ScheduledExecutorService pool) {
         this.pool = pool;
+        this.directExecutor = pool instanceof FairPool fairPool ? fairPool.getDirectExecutor() : pool;
     }
 
     @Override
     public void execute(Runnable action) {
         actions.add(action);
         if (pendingCount.getAndIncrement() == 0) {
-            pool.execute(this::runPendingActions);
+            directExecutor.execute(this::runPendingActions);
         }
     }
 
@@ -51,7 +54,7 @@ final class PooledSerialExecutor implements SerialExecutor {
             Futures.runReportingFailure(actions.remove());
         }
         if (pendingCount.addAndGet(-actionCount) > 0) {
-            pool.execute(this::runPendingActions);
+            directExecutor.execute(this::runPendingActions);
         }
     }
 }

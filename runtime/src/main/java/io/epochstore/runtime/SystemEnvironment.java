@@ -37,6 +37,12 @@ public final class SystemEnvironment {
 
     private static final class SystemClock implements Clock {
         @Override
+        public long getBusyNanos() {
+            return ProcessHandle.current().info().totalCpuDuration().map(Duration::toNanos).orElse(0L)
+                    / Runtime.getRuntime().availableProcessors();
+        }
+
+        @Override
         public long nanoTime() {
             return System.nanoTime();
         }

@@ -143,6 +143,7 @@ public final class NodeAssembly {
         var segmentService = new SegmentService(
                 router,
                 containers.getAppendBudget(),
+                containers.getIngestPacer(),
                 allocator,
                 platform.flushExecutor(),
                 scheduler,

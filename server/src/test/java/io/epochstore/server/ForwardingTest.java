@@ -98,7 +98,10 @@ class ForwardingTest {
                 segments.read(ReadRequest.newBuilder().setSegmentId(segmentId).build());
         ByteString readBytes = ByteString.EMPTY;
         while (read.hasNext()) {
-            readBytes = readBytes.concat(read.read().getData());
+            ByteString data = read.read().getData();
+            // At 50 kbit/s to the relay, each response then arrives before the client takes the path for silent.
+            assertThat(data.size()).isLessThanOrEqualTo(16 << 10);
+            readBytes = readBytes.concat(data);
         }
         assertThat(readBytes.toByteArray()).isEqualTo(expected.toByteArray());
 

@@ -1,5 +1,6 @@
 package io.epochstore.server;
 
+import java.util.Arrays;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -72,7 +73,7 @@ class ListenerMemoryTest {
         for (int index = 0; index < 40; index++) {
             RawConnection connection = openConnection();
             connection.startCall(SegmentServiceGrpc.getAppendMethod());
-            connection.sendPartialRequest(16 << 20, 4200 << 10);
+            connection.sendPartialRequest(4200 << 10, 100 << 10);
         }
         waitUntil("the budget has less than 4 MiB left", () -> listener.getChargedBytes("requests") > 165 << 20);
         Thread.sleep(600); // Exceeds the stall timeout.
@@ -91,8 +92,10 @@ class ListenerMemoryTest {
         for (int index = 0; index < 60; index++) {
             RawConnection connection = openConnection();
             connection.startCall(SegmentServiceGrpc.getSubscribeMethod());
-            for (int count = 0; count < 7; count++) {
-                connection.sendPartialRequest(1 << 20, 1 << 20);
+            for (int count = 0; count < 56; count++) {
+                connection.sendPartialRequest(1 << 10, 1 << 10);
+                connection.sendPartialRequest(1 << 20, 120 << 10);
+                connection.startCall(SegmentServiceGrpc.getSubscribeMethod());
             }
         }
 
@@ -263,27 +266,24 @@ class ListenerMemoryTest {
 
     @Test
     void largeGrpcAppendsWaitForMemory() throws Exception {
+        int sizeBytes = 16 << 20;
         for (int index = 0; index < 42; index++) {
             openConnection().startCall(SegmentServiceGrpc.getAppendMethod());
-            connections.getLast().sendPartialRequest(16 << 20, 0);
-        }
-        byte[] frame = RawConnection.encodeFrame(Http2FrameTypes.DATA, 0, 1, new byte[16 << 10]);
-        // Each call sends 7 MiB, which is within the window that the node grants before it has reserved any memory.
-        for (int frameIndex = 0; frameIndex < 448; frameIndex++) {
-            for (RawConnection connection : connections) {
-                connection.sendBytes(frame);
-            }
-        }
-        for (RawConnection connection : connections) {
-            connection.startCall(SegmentServiceGrpc.getPingMethod());
-            connection.sendLastRequest(new byte[0]);
-            connection.skipData(1);
+            connections.getLast().sendPartialRequest(sizeBytes, 0);
         }
 
-        KnownBug.expectFailure(
-                "bug-slow-transfers-evict-each-other",
-                () -> assertThat(listener.getRefusalCount("requests") + listener.getEvictionCount("requests"))
-                        .isZero());
+        // In turns, as on a saturated link, each call sends a frame if its window allows that.
+        int[] missingBytes = new int[connections.size()];
+        Arrays.fill(missingBytes, sizeBytes);
+        while (Arrays.stream(missingBytes).anyMatch(bytes -> bytes > 0)) {
+            for (int index = 0; index < missingBytes.length; index++) {
+                missingBytes[index] -= connections.get(index).sendWithinWindow(missingBytes[index]);
+            }
+            assertThat(listener.getEvictionCount("requests")).isZero();
+            assertThat(listener.getAllocatedBytes()).isLessThan(REQUEST_BUDGET_BYTES + sizeBytes);
+        }
+
+        assertThat(listener.getRefusalCount("requests")).as("calls that have waited").isPositive();
     }
 
     @Test

@@ -19,6 +19,10 @@ final class RawConnection implements AutoCloseable {
     private final Socket socket;
     private int streamId = -1;
 
+    // What the node has granted to the latest call and to the connection, less what was sent.
+    private long streamWindowBytes = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+    private long connectionWindowBytes = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+
     RawConnection(int port) throws IOException {
         socket = new Socket(TestListener.HOST, port);
         sendBytes("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
@@ -76,6 +80,38 @@ final class RawConnection implements AutoCloseable {
                 ByteBuffer.allocate(4).putInt(bytes).array()));
     }
 
+    /**
+     * Sends one frame of at most {@code maxBytes} on the connection's only call, as far as flow control allows, and returns its
+     * size. Throws if the node resets a call that has bytes to send.
+     */
+    int sendWithinWindow(int maxBytes) throws IOException {
+        while (maxBytes > 0 && socket.getInputStream().available() > 0) {
+            ByteBuffer header = ByteBuffer.wrap(socket.getInputStream().readNBytes(Http2CodecUtil.FRAME_HEADER_LENGTH));
+            applyFrame(header, ByteBuffer.wrap(socket.getInputStream().readNBytes(getPayloadBytes(header))));
+        }
+        int sizeBytes = Math.clamp(Math.min(streamWindowBytes, connectionWindowBytes), 0, Math.min(maxBytes, MAX_FRAME_BYTES));
+        if (sizeBytes > 0) {
+            sendData(new byte[sizeBytes]);
+        }
+        return sizeBytes;
+    }
+
+    private void applyFrame(ByteBuffer header, ByteBuffer payload) throws IOException {
+        byte type = header.get(3);
+        if (type == Http2FrameTypes.RST_STREAM) {
+            throw new IOException("the node has reset the call");
+        } else if (type == Http2FrameTypes.WINDOW_UPDATE && header.getInt(5) == 0) {
+            connectionWindowBytes += payload.getInt();
+        } else if (type == Http2FrameTypes.WINDOW_UPDATE) {
+            streamWindowBytes += payload.getInt();
+        }
+        while (type == Http2FrameTypes.SETTINGS && payload.hasRemaining()) {
+            boolean isWindow = payload.getChar() == Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE;
+            int value = payload.getInt();
+            streamWindowBytes += isWindow ? value - Http2CodecUtil.DEFAULT_WINDOW_SIZE : 0;
+        }
+    }
+
     /** Discards frames until DATA frames have carried at least {@code dataBytes}. */
     void skipData(int dataBytes) throws IOException {
         for (int skippedBytes = 0; skippedBytes < dataBytes; ) {
@@ -114,6 +150,8 @@ final class RawConnection implements AutoCloseable {
     }
 
     void sendData(byte[] payload) throws IOException {
+        streamWindowBytes -= payload.length;
+        connectionWindowBytes -= payload.length;
         sendBytes(encodeFrame(Http2FrameTypes.DATA, 0, streamId, payload));
     }
 }

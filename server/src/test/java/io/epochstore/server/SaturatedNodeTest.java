@@ -1,5 +1,8 @@
 package io.epochstore.server;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CountDownLatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -22,8 +25,9 @@ class SaturatedNodeTest {
     private static final int TASK_COUNT = 40_000;
 
     /** Each task represents the processor time of one read. The event loop is never blocked for longer than that. */
-    @Test
-    void nodeWithABacklogOfShortTasksKeepsItsContainers(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeWithABacklogOfShortTasksKeepsItsContainers(boolean hasTenant, @TempDir Path directory) throws IOException {
         var size = new TestCluster.Size(
                 /* nodeCount= */ 3, TestCluster.CONTAINER_COUNT, /* zooKeeperCount= */ 1, /* eventLoopCount= */ 1);
         try (var cluster = new TestCluster(directory, size)) {
@@ -37,18 +41,17 @@ class SaturatedNodeTest {
             BooleanSupplier isTakenOver = () -> cluster.getStore().exists(nextEpochKey);
             EventLoopPool eventLoops = cluster.getEventLoops(route.getNodeId());
 
-            var finished = new CompletableFuture<Void>();
-            eventLoops.execute(() -> {
-                for (int index = 0; index < TASK_COUNT; index++) {
-                    TenantQueues.executeInTurn("reader", () -> {
-                        if (!isTakenOver.getAsBoolean()) {
-                            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
-                        }
-                    });
+            var finished = new CountDownLatch(TASK_COUNT);
+            Runnable task = () -> {
+                if (!isTakenOver.getAsBoolean()) {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
                 }
-                TenantQueues.executeInTurn("reader", () -> finished.complete(null));
-            });
-            finished.join();
+                finished.countDown();
+            };
+            for (int index = 0; index < TASK_COUNT; index++) {
+                eventLoops.execute(hasTenant ? () -> TenantQueues.executeInTurn("reader", task) : task);
+            }
+            Uninterruptibles.awaitUninterruptibly(finished);
 
             assertThat(isTakenOver.getAsBoolean()).isFalse();
         }

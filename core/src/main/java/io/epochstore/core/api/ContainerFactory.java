@@ -55,6 +55,8 @@ public interface ContainerFactory {
      */
     MemoryBudget getAppendBudget();
 
+    IngestPacer getIngestPacer();
+
     TakeoverUsage getTakeoverUsage();
 
     /** Call this periodically, so that age retention also ignores a clock step from a time when the node had no container. */

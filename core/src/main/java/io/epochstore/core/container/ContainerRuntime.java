@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.api.IngestPacer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.api.ClockPeriod;
@@ -98,7 +99,7 @@ public final class ContainerRuntime implements ContainerFactory {
         MemorySettings memory = config.memory();
         this.cluster = cluster;
         MemoryPool memoryPool = MemoryPool.ofAllocator(memory.poolBytes(), allocator);
-        var compactionMemory = new CompactionMemory(memoryPool, memory.appendBytes(), memory.compactionBytes());
+        var compactionMemory = new CompactionMemory(environment, memoryPool, memory.appendBytes(), memory.compactionBytes());
         var appendMemory = new AppendMemory(compactionMemory.getAppendBudget());
         var schedulers = new StoreSchedulers(buckets::getBucket, environment, config.store());
         var probeSessions = new BucketSessions(schedulers, RetryPolicy.NONE);
@@ -134,6 +135,11 @@ public final class ContainerRuntime implements ContainerFactory {
                 new CommitSchedule(config.commit().policy(), environment),
                 new WallClockHistory(environment.clock()),
                 AttemptIds.createRandom(environment.random()));
+    }
+
+    @Override
+    public IngestPacer getIngestPacer() {
+        return node.compactionMemory().getPacer();
     }
 
     public BlockCache getBlockCache() {

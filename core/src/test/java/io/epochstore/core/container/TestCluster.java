@@ -1,5 +1,7 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.api.IngestPacer;
+import java.util.function.LongSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Append;
@@ -373,6 +375,14 @@ final class TestCluster {
         return getRuntime(nodeId).getAppendBudget();
     }
 
+    IngestPacer getIngestPacer(String nodeId) {
+        return getRuntime(nodeId).getIngestPacer();
+    }
+
+    void setBusyNanos(LongSupplier busyNanos) {
+        nodeClock.busyNanos = busyNanos;
+    }
+
     void clearFaults() {
         store.setFaultInjector(_ -> new StoreFault.None());
     }
@@ -443,6 +453,7 @@ final class TestCluster {
     private static final class SkewedClock implements Clock {
         private final Clock delegate;
         private Duration skew = Duration.ZERO;
+        private LongSupplier busyNanos = () -> 0;
 
         SkewedClock(Clock delegate) {
             this.delegate = delegate;
@@ -456,6 +467,11 @@ final class TestCluster {
         @Override
         public long currentTimeMillis() {
             return delegate.currentTimeMillis() + skew.toMillis();
+        }
+
+        @Override
+        public long getBusyNanos() {
+            return busyNanos.getAsLong();
         }
     }
 }

@@ -270,7 +270,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 new ReadAhead(deliveries, memory.getTenant(), services.environment()),
                 new ProducerRetries(waitingHeap),
                 new ProduceWindow(),
-                services.appends().window().createSampler(memory.getTenant()),
+                services.appends().credits().openAccount(memory.getTenant()),
                 connection.openAuditLog(caller),
                 new AtomicReference<>(),
                 methodName -> connection.recordDenial(caller, methodName));
@@ -333,15 +333,15 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         NodeMetrics metrics = appends.router().getMetrics();
         long startNanos = metrics.getNanoTime();
         appends.directAppendListener().run();
-        appends.appendBudget().attribute(owner.getTenant(), sizeBytes);
+        owner.appendAccount().spendBytes(sizeBytes);
         Futures.addListener(
                 completion,
                 () -> connection.executeTask(() -> {
                     metrics.recordAppendBatch(startNanos);
-                    owner.appendSampler().recordCommit(startNanos);
-                    appends.appendBudget().attribute(owner.getTenant(), -sizeBytes);
+                    owner.appendAccount().recordCommit(startNanos);
+                    owner.appendAccount().repayBytes(sizeBytes);
                 }));
-        appendAvailability = appends.window().whenAvailable(owner.getTenant(), sizeBytes);
+        appendAvailability = owner.appendAccount().whenAvailable(sizeBytes);
         if (!appendAvailability.isDone()) {
             Futures.addListener(appendAvailability, () -> connection.executeTask(this::processInput));
         }

@@ -5,7 +5,7 @@ import io.epochstore.kafka.partition.ProduceWindow;
 import io.epochstore.kafka.partition.ProducerRetries;
 import io.epochstore.kafka.partition.ReadAhead;
 import io.epochstore.server.listener.AuditLog;
-import io.epochstore.server.memory.AppendWindow;
+import io.epochstore.server.memory.AppendCredits;
 import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;
 import io.epochstore.server.security.Caller;
@@ -36,7 +36,7 @@ public record Session(
         ReadAhead readAhead,
         ProducerRetries producerRetries,
         ProduceWindow produceWindow,
-        AppendWindow.Sampler appendSampler,
+        AppendCredits.Account appendAccount,
         AuditLog auditLog,
         AtomicReference<@Nullable Commit> lastCommit,
         Consumer<String> denialRecorder) {

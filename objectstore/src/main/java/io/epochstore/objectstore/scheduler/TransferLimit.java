@@ -49,7 +49,7 @@ final class TransferLimit {
     /** The dispatchers of the schedulers whose requests were refused since the last attempt ended, by the class of those. */
     private final Map<RequestClass, Set<Runnable>> waiters = new EnumMap<>(RequestClass.class);
 
-    private final long[] bytesByClass = new long[RequestClass.values().length];
+    private final Map<RequestClass, Long> bytesByClass = new EnumMap<>(RequestClass.class);
     private volatile boolean hasWaiters;
     private long limitBytes = MAX_BYTES;
     private long deferrableBytes;
@@ -77,7 +77,7 @@ final class TransferLimit {
     synchronized boolean admitsTransfer(RequestClass requestClass, long sizeBytes, Runnable dispatcher) {
         boolean yields =
                 requestClass.compareTo(RequestClass.COMPACTION) >= 0 && waiters.containsKey(RequestClass.CHECKPOINT);
-        if (bytesByClass[requestClass.ordinal()] < MIN_CLASS_BYTES
+        if (bytesByClass.getOrDefault(requestClass, 0L) < MIN_CLASS_BYTES
                 || (!yields && countLimitedBytes() + sizeBytes <= limitBytes)) {
             return true;
         }
@@ -160,7 +160,7 @@ final class TransferLimit {
 
     private void addBytes(Attempt<?> attempt, long deltaBytes) {
         if (attempt.requestClass().isDeferrable()) {
-            bytesByClass[attempt.requestClass().ordinal()] += deltaBytes;
+            bytesByClass.merge(attempt.requestClass(), deltaBytes, Long::sum);
             deferrableBytes += deltaBytes;
         } else if (attempt.request().isLogPut()) {
             logBytes += deltaBytes;

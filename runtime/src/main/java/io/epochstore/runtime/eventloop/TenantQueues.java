@@ -13,14 +13,17 @@ public final class TenantQueues {
     private static final FastThreadLocal<FairExecutor> QUEUE = new FastThreadLocal<>() {
         @Override
         protected FairExecutor initialValue() {
-            EventExecutor loop = requireNonNull(ThreadExecutorMap.currentExecutor(), "the caller is no event loop");
-            return new FairExecutor(loop, slice -> {
-                var _ = loop.schedule(slice, 0, TimeUnit.NANOSECONDS);
-            });
+            return createQueue(requireNonNull(ThreadExecutorMap.currentExecutor(), "the caller is no event loop"));
         }
     };
 
     private TenantQueues() {}
+
+    static FairExecutor createQueue(EventExecutor loop) {
+        return new FairExecutor(loop, slice -> {
+            var _ = loop.schedule(slice, 0, TimeUnit.NANOSECONDS);
+        }, System::nanoTime);
+    }
 
     /** Runs {@code action} on the calling event loop, after the current task and in the turn of {@code tenant}. */
     public static void executeInTurn(String tenant, Runnable action) {

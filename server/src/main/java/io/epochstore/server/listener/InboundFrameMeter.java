@@ -1,5 +1,6 @@
 package io.epochstore.server.listener;
 
+import io.netty.handler.codec.http2.Http2LocalFlowController;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.server.memory.CallMemory;
@@ -42,6 +43,11 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
     /** The socket's send queue retains an aborted stream's responses until the client reads it, or the connection closes. */
     private static final Duration RESET_WRITE_TIMEOUT = Duration.ofSeconds(5);
 
+    private static final long MAX_RESERVATION_RETRY_MILLIS = 100;
+
+    /** The padding of a frame counts as consumed only after its delivery. */
+    private static final int MAX_PADDING_BYTES = 256;
+
     /** Well below the stall timeout of responses. */
     private static final Duration PROGRESS_SHARING_INTERVAL = Duration.ofMillis(250);
 
@@ -80,6 +86,7 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
             connection = context.pipeline().get(ClientConnection.class);
             context.pipeline()
                     .addBefore(context.name(), null, new OutboundFrameMeter(connection, this::recordSentBytes));
+            setWindow(handler.connection().connectionStream(), RequestMeter.MAX_WINDOW_BYTES);
         }
         // Netty lets the client choose the size of the node's HPACK table, and queues a few bytes for each change.
         Http2HeadersEncoder.Configuration hpack =
@@ -136,7 +143,7 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
         Http2Stream stream = handler.connection().stream(streamId);
         MeteredStream metered = findMeteredStream(stream);
         RequestMeter requests = metered == null ? null : metered.getRequestMeter();
-        if (requests == null) {
+        if (metered == null || requests == null) {
             return data.readableBytes() + padding;
         }
         // A slice would retain a whole socket buffer, which can be a million times the size of the charge.
@@ -147,6 +154,7 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
             requests.recordFrame(copy);
             int processedBytes = listener.onDataRead(context, streamId, copy, padding, endOfStream);
             requests.chargeRetainedBytes();
+            updateWindow(context, stream, metered, /* retryMillis= */ 1);
             if (requests.hasIncompleteMessage()) {
                 sendKeepaliveIfDue(context);
             }
@@ -167,6 +175,40 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
                     -increment, handler.encoder().flowController().initialWindowSize());
         }
         super.onWindowUpdateRead(context, streamId, increment);
+    }
+
+    /** A message that gRPC does not read yet reserves nothing, since others would evict it as stalled once it is complete. */
+    private void updateWindow(ChannelHandlerContext context, Http2Stream stream, MeteredStream metered, long retryMillis)
+            throws Http2Exception {
+        RequestMeter requests = metered.getRequestMeter();
+        if (requests == null || !stream.state().remoteSideOpen()) {
+            return;
+        }
+        if (requests.needsReservation()
+                && !metered.isReservationScheduled
+                && handler.decoder().flowController().unconsumedBytes(stream) <= MAX_PADDING_BYTES) {
+            requests.tryReserveMessage();
+        }
+        setWindow(stream, requests.computeWindowBytes());
+        if (requests.needsReservation() && !metered.isReservationScheduled) {
+            metered.isReservationScheduled = true;
+            Runnable retry = () -> {
+                metered.isReservationScheduled = false;
+                try {
+                    updateWindow(context, stream, metered, Math.min(MAX_RESERVATION_RETRY_MILLIS, 2 * retryMillis));
+                } catch (Http2Exception failure) {
+                    handler.onError(context, /* outbound= */ true, failure);
+                }
+                handler.flush(context);
+            };
+            var _ = context.executor().schedule(retry, retryMillis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Sets the size to which window updates refill the window of {@code stream}. What the client has been granted remains. */
+    private void setWindow(Http2Stream stream, int windowBytes) throws Http2Exception {
+        Http2LocalFlowController flowController = handler.decoder().flowController();
+        flowController.incrementWindowSize(stream, windowBytes - flowController.initialWindowSize(stream));
     }
 
     /** On a slow link, the client's keepalive waits behind the request that is arriving. Any frame counts as its answer. */

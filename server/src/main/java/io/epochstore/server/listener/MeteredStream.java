@@ -27,6 +27,9 @@ final class MeteredStream extends ServerStreamTracer {
     /** The response bytes that no window update has acknowledged. */
     private long unconsumedBytes;
 
+    /** Whether a timer will repeat the reservation of a large request. */
+    boolean isReservationScheduled;
+
     /** Passes the headers of a stream to gRPC. */
     @FunctionalInterface
     interface HeaderDelivery {

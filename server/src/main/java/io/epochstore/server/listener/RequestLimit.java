@@ -34,6 +34,8 @@ public record RequestLimit(String methodName, int maxBytes) {
             ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
             PeerServiceGrpc.getEchoMethod().getFullMethodName(),
             2 * HealthProbes.PAYLOAD_BYTES,
+            SegmentServiceGrpc.getPingMethod().getFullMethodName(),
+            ProtocolLimits.MAX_PING_PADDING_BYTES + ProtocolLimits.MAX_SIMPLE_REQUEST_BYTES,
             HealthGrpc.getCheckMethod().getFullMethodName(),
             MAX_HEALTH_CHECK_BYTES);
 

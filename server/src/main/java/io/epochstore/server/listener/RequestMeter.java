@@ -1,13 +1,34 @@
 package io.epochstore.server.listener;
 
+import io.epochstore.runtime.DecayingSum;
+import java.time.Duration;
 import io.epochstore.server.memory.EvictingBudget.Account;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.netty.buffer.ByteBuf;
 
-/** Applies a method's size limit to the arriving requests of one call, and charges what gRPC buffers. Not thread-safe. */
+/**
+ * Applies a method's size limit to the arriving requests of one call, charges what gRPC buffers, and sizes the stream's window. Not thread-safe.
+ *
+ * <p>A window cannot be revoked, so it is credit for memory. It starts small, and grows with the rate of small messages. A large
+ * message gets no further window until its whole size is reserved, so it waits at the client instead of being refused.
+ */
 final class RequestMeter {
+    static final int INITIAL_WINDOW_BYTES = 128 << 10;
+    static final int MAX_WINDOW_BYTES = 8 << 20;
+
+    private static final int MAX_UNRESERVED_MESSAGE_BYTES = 512 << 10;
+
+    /** As on the frame transport, a client must send this fraction of a message before it holds memory for all of it. */
+    private static final int RESERVATION_DIVISOR = 256;
+
+    /** The overhead of full frames is less than this fraction of a message. */
+    private static final int OVERHEAD_DIVISOR = 64;
+
+    /** The window covers the small messages of this period, so it grows at round trips of up to half as long. */
+    private static final Duration WINDOW_PERIOD = Duration.ofMillis(500);
+
     /** A message starts with a compression flag and its 32-bit size. */
     private static final int MESSAGE_PREFIX_BYTES = 5;
 
@@ -19,11 +40,15 @@ final class RequestMeter {
     private final MethodDescriptor<?, ?> method;
     private final RequestLimit limit;
     private final Account account;
+    private final DecayingSum smallMessageBytes = new DecayingSum(WINDOW_PERIOD);
     private long bufferedBytes;
     private long overheadBytes;
     private int receivedPrefixBytes;
     private int declaredSize;
     private int missingBodyBytes;
+
+    /** What is reserved for the incomplete message, or 0. */
+    private long reservedBytes;
 
     RequestMeter(MethodDescriptor<?, ?> method, Account account) {
         this.method = method;
@@ -43,12 +68,38 @@ final class RequestMeter {
                 int bodyBytes = Math.min(missingBodyBytes, frame.writerIndex() - index);
                 missingBodyBytes -= bodyBytes;
                 index += bodyBytes;
+                reservedBytes = missingBodyBytes == 0 ? 0 : reservedBytes;
             }
         }
     }
 
     boolean hasIncompleteMessage() {
         return missingBodyBytes > 0;
+    }
+
+    /** Returns whether the incomplete message is large, and needs {@link #tryReserveMessage} before its window grows. */
+    boolean needsReservation() {
+        return hasIncompleteMessage()
+                && declaredSize > MAX_UNRESERVED_MESSAGE_BYTES
+                && reservedBytes == 0
+                && declaredSize - missingBodyBytes > declaredSize / RESERVATION_DIVISOR;
+    }
+
+    void tryReserveMessage() {
+        long totalBytes = getRetainedBytes() + missingBodyBytes + missingBodyBytes / OVERHEAD_DIVISOR;
+        if (account.tryReserve(Math.max(0, totalBytes - account.getChargedBytes()))) {
+            reservedBytes = totalBytes;
+        }
+    }
+
+    /** Returns how far the client may send ahead of what gRPC has consumed. */
+    int computeWindowBytes() {
+        if (needsReservation()) {
+            return 0;
+        }
+        return reservedBytes > 0
+                ? missingBodyBytes + INITIAL_WINDOW_BYTES
+                : (int) Math.min(MAX_WINDOW_BYTES, INITIAL_WINDOW_BYTES + smallMessageBytes.getSum(System.nanoTime()));
     }
 
     /** Call it after gRPC has processed a frame, so that a request that is consumed at once is never charged. */
@@ -64,6 +115,9 @@ final class RequestMeter {
     void recordDelivery(long messageBytes) {
         if (method.getType().clientSendsOneMessage()) {
             return;
+        }
+        if (messageBytes <= MAX_UNRESERVED_MESSAGE_BYTES) {
+            smallMessageBytes.add((double) messageBytes, System.nanoTime());
         }
         long remainingBytes = bufferedBytes - MESSAGE_PREFIX_BYTES - messageBytes;
         overheadBytes = overheadBytes * remainingBytes / bufferedBytes;
@@ -82,7 +136,7 @@ final class RequestMeter {
     }
 
     private long getRetainedBytes() {
-        return Math.max(0, bufferedBytes + overheadBytes - PREPAID_BYTES);
+        return Math.max(reservedBytes, bufferedBytes + overheadBytes - PREPAID_BYTES);
     }
 
     private void readPrefixByte(short value) throws StatusException {

@@ -30,9 +30,6 @@ import java.util.concurrent.TimeUnit;
 
 /** A node's listener for gRPC and for frames. Services run on the event loops, so they must not block. Not thread-safe. */
 public final class RpcServer implements AutoCloseable {
-    /** Bounds what a client can have buffered here, per stream, while the node does not read. */
-    private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
-
     private static final int MAX_HEADER_BYTES = 8 << 10;
     private static final long IDLE_CONNECTION_TIMEOUT_MINUTES = 5;
     private static final int MAX_SOCKET_READ_BYTES = 1 << 20;
@@ -76,7 +73,7 @@ public final class RpcServer implements AutoCloseable {
                 .withChildOption(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new AdaptiveRecvByteBufAllocator(1024, 16 << 10, MAX_SOCKET_READ_BYTES).maxMessagesPerRead(16))
-                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+                .flowControlWindow(RequestMeter.INITIAL_WINDOW_BYTES)
                 .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
                 .addStreamTracerFactory(MeteredStream.TRACER_FACTORY)
                 .maxConcurrentCallsPerConnection(limits.maxStreamsPerConnection())

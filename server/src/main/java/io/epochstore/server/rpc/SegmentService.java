@@ -1,5 +1,7 @@
 package io.epochstore.server.rpc;
 
+import com.google.protobuf.ByteString;
+import io.epochstore.core.api.IngestPacer;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
@@ -46,7 +48,7 @@ import io.epochstore.server.host.RequestException;
 import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.listener.ServiceDefinitions;
-import io.epochstore.server.memory.AppendWindow;
+import io.epochstore.server.memory.AppendCredits;
 import io.epochstore.server.rpc.append.AppendMethod;
 import io.epochstore.server.rpc.append.OpenWriterCall;
 import io.epochstore.server.rpc.call.AttributeMessages;
@@ -78,6 +80,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     public SegmentService(
             RequestRouter router,
             MemoryBudget appendBudget,
+            IngestPacer pacer,
             ByteBufAllocator allocator,
             Executor flushExecutor,
             Scheduler scheduler,
@@ -85,8 +88,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
         this.router = router;
         this.append = new AppendMethod(
                 router,
-                appendBudget,
-                new AppendWindow(appendBudget, router.getMetrics()::getNanoTime, scheduler.newSerialExecutor()),
+                new AppendCredits(appendBudget, pacer, router.getMetrics()::getNanoTime, scheduler.newSerialExecutor()),
                 allocator,
                 flushExecutor,
                 directAppendListener);
@@ -275,9 +277,10 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void ping(PingRequest request, StreamObserver<PingResponse> responses) {
-        completeCall(
-                responses,
-                PingResponse.newBuilder().setPadding(request.getPadding()).build());
+        // A copy, so that a queued response does not retain a large request.
+        int length = Math.min(request.getPadding().size(), ProtocolLimits.MAX_SIMPLE_REQUEST_BYTES);
+        ByteString padding = ByteString.copyFrom(request.getPadding().substring(0, length).toByteArray());
+        completeCall(responses, PingResponse.newBuilder().setPadding(padding).build());
     }
 
     @Override

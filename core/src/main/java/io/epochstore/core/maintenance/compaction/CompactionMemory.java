@@ -1,5 +1,6 @@
 package io.epochstore.core.maintenance.compaction;
 
+import io.epochstore.runtime.Environment;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,16 +35,22 @@ public final class CompactionMemory {
     private final long compactionBytes;
     private final MemoryBudget appendBudget;
     private final MemoryBudget compactionBudget;
+    private final CompactionPacer pacer;
     private final AtomicLong overdueBytes = new AtomicLong();
     private final AtomicBoolean holdsAppendCharge = new AtomicBoolean();
     private final AtomicInteger requestCount = new AtomicInteger();
 
     /** Adds both budgets to {@code pool}, given their capacities without a backlog. */
-    public CompactionMemory(MemoryPool pool, long appendBytes, long compactionBytes) {
+    public CompactionMemory(Environment environment, MemoryPool pool, long appendBytes, long compactionBytes) {
         this.appendBytes = appendBytes;
         this.compactionBytes = compactionBytes;
         appendBudget = pool.createBudget(() -> appendBytes - computeMovedBytes(), MemoryPool.Priority.LOW);
         compactionBudget = pool.createBudget(this::computeCompactionCapacity, MemoryPool.Priority.LOW);
+        pacer = new CompactionPacer(environment, overdueBytes::get, appendBytes);
+    }
+
+    public CompactionPacer getPacer() {
+        return pacer;
     }
 
     public MemoryBudget getAppendBudget() {

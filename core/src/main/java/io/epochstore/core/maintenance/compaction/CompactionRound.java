@@ -38,6 +38,7 @@ final class CompactionRound {
     private final InputReachability reachability;
     private final ByteBufAllocator allocator;
     private final MemoryBudget budget;
+    private final CompactionPacer pacer;
     private final CompactionSettings settings;
     private final Mode mode;
     private final List<CompletableFuture<Void>> batchTasks = new ArrayList<>();
@@ -53,14 +54,15 @@ final class CompactionRound {
             MaintenanceContext context,
             InputReachability reachability,
             ByteBufAllocator allocator,
-            MemoryBudget budget,
+            CompactionMemory memory,
             CompactionSettings settings,
             Mode mode,
             Urgency urgency) {
         this.context = context;
         this.reachability = reachability;
         this.allocator = allocator;
-        this.budget = budget;
+        this.budget = memory.getCompactionBudget();
+        this.pacer = memory.getPacer();
         this.settings = settings;
         this.mode = mode;
         this.urgency = urgency;
@@ -188,6 +190,7 @@ final class CompactionRound {
         batchTasks.add(scheduler.forkAction("compaction-batch", () -> {
             try {
                 rewriter.uploadOutputs(batch, charge, retryPermit);
+                pacer.recordProgress(batch.jobs().stream().mapToLong(CompactionJob::getLength).sum());
             } catch (ObjectStoreException | CorruptObjectException uploadFailure) {
                 failure.set(uploadFailure);
                 batch.jobs().forEach(job -> skippedSegmentIds.add(job.getSegmentId()));

@@ -5,7 +5,7 @@ import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.server.listener.FrameMethod;
-import io.epochstore.server.memory.AppendWindow;
+import io.epochstore.server.memory.AppendCredits;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
@@ -21,8 +21,7 @@ import java.util.concurrent.Executor;
  */
 public record AppendMethod(
         RequestRouter router,
-        MemoryBudget appendBudget,
-        AppendWindow window,
+        AppendCredits credits,
         ByteBufAllocator allocator,
         Executor flushExecutor,
         Runnable directAppendListener) {

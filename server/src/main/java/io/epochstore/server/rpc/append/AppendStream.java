@@ -14,7 +14,7 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.listener.CallAccess;
 import io.epochstore.server.listener.CallControl;
-import io.epochstore.server.memory.AppendWindow;
+import io.epochstore.server.memory.AppendCredits;
 import io.epochstore.server.rpc.call.AttributeMessages;
 import io.epochstore.server.rpc.call.CallReceipts;
 import io.epochstore.server.rpc.call.RequestRouter;
@@ -41,8 +41,7 @@ final class AppendStream {
     private final CallControl control;
     private final boolean forwarded;
     private final BiConsumer<List<BatchReplies>, List<Receipt>> responseSender;
-    private final String tenant;
-    private final AppendWindow.Sampler sampler;
+    private final AppendCredits.Account account;
 
     /** Cancelled with the call, so that the budget does not retain ended calls during an outage. */
     private volatile CompletableFuture<Void> budgetAvailability = CompletableFuture.allOf();
@@ -81,8 +80,7 @@ final class AppendStream {
         this.control = control;
         this.forwarded = access.forwarded();
         this.responseSender = responseSender;
-        this.tenant = control.getMemory().getTenant();
-        this.sampler = method.window().createSampler(tenant);
+        this.account = method.credits().openAccount(control.getMemory().getTenant());
     }
 
     /** Returns a future that completes when the transport may read the next request. */
@@ -95,7 +93,7 @@ final class AppendStream {
             method.directAppendListener().run();
         }
         int attributedBytes = message.payloads().readableBytes() + count * APPEND_OVERHEAD_BYTES;
-        method.appendBudget().attribute(tenant, attributedBytes);
+        account.spendBytes(attributedBytes);
         long startNanos = router.getMetrics().getNanoTime();
         int payloadIndex = message.payloads().readerIndex();
         int annotationIndex = 0;
@@ -123,7 +121,7 @@ final class AppendStream {
                     message.requestIds().subArray(startIndex, index).trimmed(),
                     startNanos);
         }
-        budgetAvailability = method.window().whenAvailable(tenant, attributedBytes);
+        budgetAvailability = account.whenAvailable(attributedBytes);
         return budgetAvailability;
     }
 
@@ -155,7 +153,7 @@ final class AppendStream {
                 container.append(appends),
                 results -> control.runOrAbort(() -> {
                     router.getMetrics().recordAppendBatch(startNanos);
-                    sampler.recordCommit(startNanos);
+                    account.recordCommit(startNanos);
                     synchronized (this) {
                         addReplies(
                                 new BatchReplies(requestIds, results, toErrors(containerId, results)), attributedBytes);
@@ -173,7 +171,7 @@ final class AppendStream {
             answeredBytes = 0;
             flushScheduled = false;
         }
-        method.appendBudget().attribute(tenant, -attributedBytes);
+        account.repayBytes(attributedBytes);
         control.runOrAbort(this::flushReplies);
     }
 

@@ -1,5 +1,6 @@
 package io.epochstore.server.rpc.read;
 
+import io.epochstore.server.listener.AccessInterceptor;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 
 import io.epochstore.core.api.Container;
@@ -32,6 +33,9 @@ final class RangeReadCall {
 
     private static final int RESPONSE_BYTES = 1 << 20;
 
+    /** A relay passes on only whole messages. Behind a slow link, a large one would look like silence, and be requested again. */
+    private static final int FORWARDED_RESPONSE_BYTES = 16 << 10;
+
     /** Small responses are queued up to this size, so that the task does not wait for each of them. */
     private static final int MAX_BUFFERED_BYTES = 256 << 10;
 
@@ -44,6 +48,8 @@ final class RangeReadCall {
     private final CallMemory memory = CallControl.getCurrent().getMemory();
     private final EvictingBudget.Account sendAccount = memory.openDeliveryAccount();
     private final Optional<CallReceipts> receipts = CallReceipts.getCurrent();
+    private final int maxResponseBytes =
+            AccessInterceptor.getCallAccess().forwarded() ? FORWARDED_RESPONSE_BYTES : RESPONSE_BYTES;
     private final ReadRequest request;
     private final int containerId;
     private final ResponseStream<PayloadResponse> responses;
@@ -131,7 +137,7 @@ final class RangeReadCall {
                     ErrorReason.OVERLOADED, sendAccount.getBudget().describeExhaustion());
         }
         while (bytes.isReadable()) {
-            int length = Math.min(RESPONSE_BYTES, bytes.readableBytes());
+            int length = Math.min(maxResponseBytes, bytes.readableBytes());
             sendResponse(List.of(bytes.readSlice(length)), endOffset);
             nextOffset += length;
             if (sendAccount.getChargedBytes() >= MAX_BUFFERED_BYTES) {

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Models a node that commits 200 MB/s in arrival order, with a base latency of 150 ms. */
-class AppendWindowTest {
+class AppendCreditsTest {
     private static final long NANOS_PER_BYTE = 5;
     private static final long BASE_LATENCY_NANOS = 150_000_000;
     private static final long DEMAND_BYTES = 512 << 20;
@@ -21,7 +21,7 @@ class AppendWindowTest {
     private final MemoryBudget budget = MemoryBudget.createStandalone(864 << 20);
     private final Queue<Runnable> timerActions = new ArrayDeque<>();
     private long nowNanos = BASE_LATENCY_NANOS;
-    private final AppendWindow window = new AppendWindow(budget, () -> nowNanos, new SerialExecutor() {
+    private final AppendCredits credits = new AppendCredits(budget, (_, _) -> CompletableFuture.allOf(), () -> nowNanos, new SerialExecutor() {
         @Override
         public void execute(Runnable action) {
             action.run();
@@ -33,8 +33,8 @@ class AppendWindowTest {
             return () -> {};
         }
     });
-    private final AppendWindow.Sampler heavy = window.createSampler("heavy");
-    private final AppendWindow.Sampler light = window.createSampler("light");
+    private final AppendCredits.Account heavy = credits.openAccount("heavy");
+    private final AppendCredits.Account light = credits.openAccount("light");
 
     @Test
     void lightTenantBoundsTheQueueWithoutIdlingTheNode() {
@@ -51,9 +51,9 @@ class AppendWindowTest {
         budget.charge(1000);
         budget.attribute("light", 1000);
 
-        assertThat(window.whenAvailable("heavy", budget.getCapacityBytes())).isCompleted();
+        assertThat(heavy.whenAvailable(budget.getCapacityBytes())).isCompleted();
         budget.charge(budget.getCapacityBytes());
-        assertThat(window.whenAvailable("heavy", budget.getCapacityBytes())).isNotDone();
+        assertThat(heavy.whenAvailable(budget.getCapacityBytes())).isNotDone();
     }
 
     @Test
@@ -79,7 +79,7 @@ class AppendWindowTest {
     void stalledBytesBlockTheirTenantOnlyBriefly() {
         light.recordCommit(0);
         assertThat(budget.acquire("heavy", 40 << 20)).isCompleted();
-        CompletableFuture<Void> availability = window.whenAvailable("heavy", 1);
+        CompletableFuture<Void> availability = heavy.whenAvailable(1);
         assertThat(availability).isNotDone();
 
         nowNanos += Duration.ofSeconds(3).toNanos();
