@@ -113,6 +113,9 @@ A credit for the node's unacknowledged appends was not built: it cannot tell a s
 The same runs showed two more causes, which were changed without a measurement. A random first delay had spread the checkpoints of 17 containers over only 60% of their period, so they now reserve time slots.
 And light tenants were read up to the level of the pool at which appends are refused, so one node refused 8,782 of them in 100 s.
 
+In a later run, a node with 35,000 subscriptions refused 12,000 to 16,000 requests a second for a minute, and its ingest fell to a third. Each subscription had a backoff of its own, of at most 1 s. They now share
+a `RetryGates` limit for each node. One for each container would have changed little, since a client has only tens of subscriptions in each. Thousands of small GETs a second also halved a node's ingest, so each now counts 64 KiB in the limit.
+
 ## A later run
 
 Each scenario ran once, on a machine whose cores were shared with other tests. The backlog did not drain, and appends timed out. The cause was not traced.

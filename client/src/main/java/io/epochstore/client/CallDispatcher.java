@@ -38,6 +38,7 @@ final class CallDispatcher {
             Status.UNAVAILABLE.withDescription("the client closed the connection");
 
     private final EventLoop loop;
+    private final RetryGates retryGates;
     private final NodeTransport transport;
     private final Set<PendingWork> pendingWork = new LinkedHashSet<>();
     private final Map<String, OwnerPath> ownerPaths = new HashMap<>();
@@ -51,7 +52,12 @@ final class CallDispatcher {
 
     CallDispatcher(NodeTransport transport, Duration requestTimeout) {
         this.loop = new EventLoop(transport, requestTimeout, this::handleTaskFailure);
+        this.retryGates = new RetryGates(loop);
         this.transport = transport;
+    }
+
+    RetryGates getRetryGates() {
+        return retryGates;
     }
 
     EventLoop getLoop() {

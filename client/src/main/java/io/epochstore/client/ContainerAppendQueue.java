@@ -37,6 +37,7 @@ final class ContainerAppendQueue {
 
     private static final long MIN_CREDIT_BYTES = 256 << 10;
     private static final long PROBE_BYTES = 16 << 10;
+    private static final int MAX_FULL_RESENDS = 2;
 
     private final AppendPipeline pipeline;
     private final int containerId;
@@ -60,6 +61,7 @@ final class ContainerAppendQueue {
 
     private long firstInFlightSerial;
     private long consecutiveOverloadCount;
+    private long consecutiveRefusalCount;
     private @Nullable AppendStream stream;
     private NodeTransport.@Nullable Timer backoffTimer;
     private @Nullable ErrorDetail lastError;
@@ -133,6 +135,7 @@ final class ContainerAppendQueue {
         }
         if (refusal == null && reply.hasError() && Errors.isRetryable(reply.getError())) {
             refusal = reply.getError().getReason();
+            consecutiveRefusalCount++;
             if (refusal == ErrorReason.OVERLOADED && ++consecutiveOverloadCount == 1) {
                 credit.limitEarned(Math.max(0, credit.getSpent() / 2.0 - MIN_CREDIT_BYTES));
             }
@@ -149,6 +152,7 @@ final class ContainerAppendQueue {
             credit.addSpent(-append.sizeBytes);
             if (refusal == null && !next.hasError()) {
                 consecutiveOverloadCount = 0;
+                consecutiveRefusalCount = 0;
                 credit.addEarned(append.sizeBytes / 2.0, /* nowNanos= */ 0);
             }
             if (stream != null) {
@@ -240,12 +244,15 @@ final class ContainerAppendQueue {
         }
     }
 
-    /** A node that refuses the resend too waits for memory, which says nothing about its rate. It gets only a probe. */
+    /** A node that refuses the resend too waits for memory, which says nothing about its rate. It gets only a probe, as does one that keeps refusing for another reason. */
     private boolean hasCredit() {
-        return consecutiveOverloadCount > 1 ? credit.getSpent() < PROBE_BYTES : credit.hasRoom(/* nowNanos= */ 0);
+        return consecutiveOverloadCount > 1 || consecutiveRefusalCount > MAX_FULL_RESENDS
+                ? credit.getSpent() < PROBE_BYTES
+                : credit.hasRoom(/* nowNanos= */ 0);
     }
 
     private void removeCreditLimit() {
+        consecutiveRefusalCount = 0;
         consecutiveOverloadCount = 0;
         credit.addEarned(Double.POSITIVE_INFINITY, /* nowNanos= */ 0);
     }

@@ -186,7 +186,9 @@ final class OwnerPath {
         }
         String peer = peers.get(Math.floorMod(peerIndex++, peers.size()));
         var candidate = new CallTarget(new Connection(peer, Connection.SHARED_INDEX), nodeId);
-        double bytesPerSecond = monitors.values().stream().mapToDouble(ConnectionMonitor::getBytesPerSecond).sum();
+        double bytesPerSecond = monitors.values().stream()
+                .mapToDouble(ConnectionMonitor::getBytesPerSecond)
+                .sum();
         comparison.comparePaths(CallTarget.ofNode(address, Connection.PROBE_INDEX), candidate, bytesPerSecond, () -> {
             fasterRelayEndTick = tickCount + FASTER_RELAY_TICKS;
             usePath(candidate);

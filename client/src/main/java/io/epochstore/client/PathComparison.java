@@ -37,8 +37,8 @@ final class PathComparison {
     /** {@code bytesPerSecond} is the recent rate of acknowledgements on the {@code direct} path. */
     void comparePaths(CallTarget direct, CallTarget relay, double bytesPerSecond, Runnable onRelayFaster) {
         double transferBytes = tryStartLargeProbe() ? TIMEOUTS_PER_TRANSFER * bytesPerSecond : 0;
-        int paddingBytes = (int) Math.max(
-                ProbeCall.PADDING_BYTES, Math.min(ProtocolLimits.MAX_PING_PADDING_BYTES, transferBytes));
+        int paddingBytes =
+                (int) Math.max(ProbeCall.PADDING_BYTES, Math.min(ProtocolLimits.MAX_PING_PADDING_BYTES, transferBytes));
         Duration timeout = Duration.ofMillis((long) Math.max(
                 (double) MIN_DIRECT_TIMEOUT.toMillis(),
                 (double) MAX_DIRECT_TIMEOUT.toMillis() * paddingBytes / Math.max(paddingBytes, transferBytes)));

@@ -1,7 +1,6 @@
 package io.epochstore.client;
 
 import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.ByteString;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.PingRequest;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;

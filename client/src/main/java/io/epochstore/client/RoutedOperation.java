@@ -3,6 +3,7 @@ package io.epochstore.client;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,8 @@ abstract class RoutedOperation implements CallDispatcher.PendingWork {
         String failedAddress = requireNonNull(attemptAddress);
         stopAttempt();
         lastError = error;
-        retryTimer = loop.schedule(backoff.recordFailure(loop), this::followDestination);
+        Object cause = error.getReason() == ErrorReason.OVERLOADED ? failedAddress : destination;
+        retryTimer = dispatcher.getRetryGates().scheduleRetry(cause, backoff.recordFailure(loop), destinationListener);
         destination.reportFailure(failedAddress, error);
     }
 

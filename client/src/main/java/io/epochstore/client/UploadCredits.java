@@ -1,9 +1,9 @@
 package io.epochstore.client;
 
-import java.util.stream.Stream;
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Limits the unacknowledged appends of a client's uploads. The request timeout of an append includes its wait behind those, so
@@ -48,7 +48,8 @@ final class UploadCredits {
         /** One append always has room, so an upload waits only for its own acknowledgements. */
         boolean hasRoom(long nowNanos) {
             return ownCount.getSpent() == 0
-                    || Stream.of(ownCount, ownBytes, totalCount, totalBytes).allMatch(credit -> credit.hasRoom(nowNanos));
+                    || Stream.of(ownCount, ownBytes, totalCount, totalBytes)
+                            .allMatch(credit -> credit.hasRoom(nowNanos));
         }
 
         void recordAcknowledgement(int sizeBytes, long nowNanos) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.epochstore.client.ScriptedNode.ReceivedAppend;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.SubscribeResponse;
+import io.epochstore.protocol.v1.SubscriptionStart;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -50,6 +52,46 @@ class CongestionTest extends ScriptedClusterFixture {
 
         publishRoute(nodeC.createRoute(0, 2, true));
         assertThat(nodeC.takeAppends(15).get(0).getSequence()).isEqualTo(2);
+    }
+
+    @Test
+    void nodeThatKeepsRefusingGetsOnlyAProbe() throws Exception {
+        submitAppends(openWriter(nodeA, SEGMENT_ID), MEDIUM_PAYLOAD, 4);
+        for (int expectedCount : List.of(4, 4, 4, 1)) {
+            nodeA.takeAppends(expectedCount).forEach(append -> append.refuse(ErrorReason.CONTAINER_UNAVAILABLE));
+        }
+
+        nodeA.takeAppend().acknowledge(0);
+
+        assertThat(nodeA.takeAppends(3)).map(ReceivedAppend::getSequence).containsExactly(2L, 3L, 4L);
+    }
+
+    @Test
+    void overloadedNodeGetsFewRetriesOfManySubscriptionsAndAllOnceItAccepts() throws Exception {
+        int subscriptionCount = 2000;
+        for (int index = 0; index < subscriptionCount; index++) {
+            var unused = client.subscribe(SEGMENT_ID, index, (offset, data) -> {});
+        }
+
+        int refusedCount = 0;
+        for (long endNanos = System.nanoTime() + 2_000_000_000; System.nanoTime() - endNanos < 0; ) {
+            var exchange = nodeA.subscribes.take();
+            var response = SubscribeResponse.newBuilder();
+            for (SubscriptionStart start : exchange.request().getStartsList()) {
+                refusedCount++;
+                response.addEventsBuilder()
+                        .setSubscriptionId(start.getSubscriptionId())
+                        .getErrorBuilder()
+                        .setReason(ErrorReason.OVERLOADED);
+            }
+            exchange.responses().onNext(response.build());
+        }
+        Set<Long> resumedOffsets = new HashSet<>();
+        while (resumedOffsets.size() < subscriptionCount) {
+            nodeA.subscribes.take().request().getStartsList().forEach(start -> resumedOffsets.add(start.getOffset()));
+        }
+
+        assertThat(refusedCount).isLessThan(4 * subscriptionCount);
     }
 
     @Test

@@ -82,7 +82,8 @@ class OwnerPathTest extends ScriptedClusterFixture {
                 if (exchange != null) {
                     exchange.request()
                             .getAppendsList()
-                            .forEach(header -> new ScriptedNode.ReceivedAppend(header, ByteString.EMPTY, exchange).acknowledge(0));
+                            .forEach(header ->
+                                    new ScriptedNode.ReceivedAppend(header, ByteString.EMPTY, exchange).acknowledge(0));
                 }
             }
 

@@ -52,7 +52,7 @@ public final class KafkaProvider implements ExtensionProvider {
                 catalog,
                 new TopicCache(catalog, environment, node.heapBytes() / TOPIC_CACHE_DIVISOR),
                 containers,
-                node.appends().appendBudget(),
+                node.appends().credits().getBudget(),
                 new Partitions(containers, environment, node.heapBytes() / PARTITION_CACHE_DIVISOR),
                 partitionEnds,
                 groups,

@@ -1,6 +1,5 @@
 package io.epochstore.runtime;
 
-import java.util.function.LongSupplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +61,9 @@ public final class FairExecutor {
     private void runSlice() {
         long startNanos = nanoClock.getAsLong();
         try {
-            for (int count = 0; count < SLICE_ACTION_COUNT && nanoClock.getAsLong() - startNanos < SLICE_NANOS; count++) {
+            for (int count = 0;
+                    count < SLICE_ACTION_COUNT && nanoClock.getAsLong() - startNanos < SLICE_NANOS;
+                    count++) {
                 Runnable action = pollAction();
                 if (action == null) {
                     return;

@@ -38,7 +38,11 @@ public final class SystemEnvironment {
     private static final class SystemClock implements Clock {
         @Override
         public long getBusyNanos() {
-            return ProcessHandle.current().info().totalCpuDuration().map(Duration::toNanos).orElse(0L)
+            return ProcessHandle.current()
+                            .info()
+                            .totalCpuDuration()
+                            .map(Duration::toNanos)
+                            .orElse(0L)
                     / Runtime.getRuntime().availableProcessors();
         }
 

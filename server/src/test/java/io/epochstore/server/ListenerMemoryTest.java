@@ -1,13 +1,11 @@
 package io.epochstore.server;
 
-import java.util.Arrays;
 import static io.epochstore.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.FindOffsetRequest;
@@ -34,6 +32,7 @@ import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -197,6 +196,8 @@ class ListenerMemoryTest {
             var _ = segments.read(ReadRequest.getDefaultInstance());
         }
 
+        // A ping bypasses the queue in which the reads wait.
+        waitUntil("the budget is full", () -> listener.getRefusalCount("responses") > 0);
         assertServesPing();
         assertThat(listener.getChargedBytes("responses")).isGreaterThan(50 << 20);
         assertThat(listener.getAllocatedBytes()).isLessThan(66 << 20);
@@ -283,7 +284,9 @@ class ListenerMemoryTest {
             assertThat(listener.getAllocatedBytes()).isLessThan(REQUEST_BUDGET_BYTES + sizeBytes);
         }
 
-        assertThat(listener.getRefusalCount("requests")).as("calls that have waited").isPositive();
+        assertThat(listener.getRefusalCount("requests"))
+                .as("calls that have waited")
+                .isPositive();
     }
 
     @Test

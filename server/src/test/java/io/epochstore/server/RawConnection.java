@@ -89,7 +89,8 @@ final class RawConnection implements AutoCloseable {
             ByteBuffer header = ByteBuffer.wrap(socket.getInputStream().readNBytes(Http2CodecUtil.FRAME_HEADER_LENGTH));
             applyFrame(header, ByteBuffer.wrap(socket.getInputStream().readNBytes(getPayloadBytes(header))));
         }
-        int sizeBytes = Math.clamp(Math.min(streamWindowBytes, connectionWindowBytes), 0, Math.min(maxBytes, MAX_FRAME_BYTES));
+        int sizeBytes =
+                Math.clamp(Math.min(streamWindowBytes, connectionWindowBytes), 0, Math.min(maxBytes, MAX_FRAME_BYTES));
         if (sizeBytes > 0) {
             sendData(new byte[sizeBytes]);
         }

@@ -1,12 +1,12 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.api.IngestPacer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.core.api.ClockPeriod;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerFactory;
 import io.epochstore.core.api.EpochClaim;
+import io.epochstore.core.api.IngestPacer;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.MemoryPool.Priority;
@@ -99,7 +99,8 @@ public final class ContainerRuntime implements ContainerFactory {
         MemorySettings memory = config.memory();
         this.cluster = cluster;
         MemoryPool memoryPool = MemoryPool.ofAllocator(memory.poolBytes(), allocator);
-        var compactionMemory = new CompactionMemory(environment, memoryPool, memory.appendBytes(), memory.compactionBytes());
+        var compactionMemory =
+                new CompactionMemory(environment, memoryPool, memory.appendBytes(), memory.compactionBytes());
         var appendMemory = new AppendMemory(compactionMemory.getAppendBudget());
         var schedulers = new StoreSchedulers(buckets::getBucket, environment, config.store());
         var probeSessions = new BucketSessions(schedulers, RetryPolicy.NONE);

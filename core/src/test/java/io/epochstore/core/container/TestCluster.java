@@ -1,13 +1,12 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.api.IngestPacer;
-import java.util.function.LongSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.IngestPacer;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.RetentionPolicy;
@@ -72,6 +71,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;

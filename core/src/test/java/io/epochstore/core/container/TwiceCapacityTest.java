@@ -1,23 +1,22 @@
 package io.epochstore.core.container;
 
-import io.epochstore.simulator.StoreFault;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import io.epochstore.core.format.chunk.SegmentChunkSettings;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
-import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.chunk.SegmentChunkSettings;
 import io.epochstore.runtime.Futures;
+import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -35,8 +34,10 @@ class TwiceCapacityTest {
     private static final int STEPS_PER_COMPACTION_STEP = 5;
 
     private static final int APPEND_BUDGET_BYTES = 6_000_000;
-    private static final ContainerConfig CONFIG = TestConfigs.withChunkSizes(CHUNK_BYTES, 1).withSegmentChunks(SegmentChunkSettings.DEFAULT.withCompressionLevel(0))
-            .withHedgeDelay(Duration.ofHours(1)).withMemory(new MemorySettings(
+    private static final ContainerConfig CONFIG = TestConfigs.withChunkSizes(CHUNK_BYTES, 1)
+            .withSegmentChunks(SegmentChunkSettings.DEFAULT.withCompressionLevel(0))
+            .withHedgeDelay(Duration.ofHours(1))
+            .withMemory(new MemorySettings(
                     1 << 30, APPEND_BUDGET_BYTES, 1 << 24, 1 << 24, 2 * CHUNK_BYTES, 1 << 24, 1 << 20, 1 << 24));
 
     private static final class LoadedNode {
@@ -111,7 +112,8 @@ class TwiceCapacityTest {
         }
 
         private StoreFault queueUpload(StoreRequest request) {
-            if (request.operation() != StoreRequest.Operation.CREATE || !request.key().contains("/segment/")) {
+            if (request.operation() != StoreRequest.Operation.CREATE
+                    || !request.key().contains("/segment/")) {
                 return new StoreFault.None();
             }
             var upload = new Upload(request.key(), new CompletableFuture<>());

@@ -42,6 +42,9 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
     /** Extends the timeout of a large transfer by its duration at 250 kB/s, so that a saturated link stalls nothing. */
     private static final long STALL_NANOS_PER_BYTE = 4000;
 
+    /** A small read costs a saturated machine as much as a transfer of this size. */
+    private static final long MIN_READ_COST_BYTES = 64 << 10;
+
     final StoreSession session;
     final RequestTag tag;
 
@@ -93,6 +96,11 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
     /** Returns whether the store counts this request against its limit for writes. */
     final boolean isWrite() {
         return !(this instanceof Read || this instanceof Listing);
+    }
+
+    /** Returns what the request counts in the {@link TransferLimit}. */
+    final long getTransferBytes() {
+        return this instanceof Read ? Math.max(sizeBytes, MIN_READ_COST_BYTES) : sizeBytes;
     }
 
     final boolean isForAppend() {

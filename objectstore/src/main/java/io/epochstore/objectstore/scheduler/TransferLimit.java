@@ -114,13 +114,13 @@ final class TransferLimit {
     }
 
     synchronized void addAttempt(Attempt<?> attempt) {
-        addBytes(attempt, attempt.request().sizeBytes);
+        addBytes(attempt, attempt.request().getTransferBytes());
         peakBytes = Math.max(peakBytes, countLimitedBytes());
     }
 
     synchronized void removeAttempt(Attempt<?> attempt, long nowNanos) {
         long previousBytes = countLimitedBytes();
-        addBytes(attempt, -attempt.request().sizeBytes);
+        addBytes(attempt, -attempt.request().getTransferBytes());
         if (countLimitedBytes() == previousBytes) {
             return;
         }

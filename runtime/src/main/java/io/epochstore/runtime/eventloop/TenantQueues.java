@@ -20,9 +20,12 @@ public final class TenantQueues {
     private TenantQueues() {}
 
     static FairExecutor createQueue(EventExecutor loop) {
-        return new FairExecutor(loop, slice -> {
-            var _ = loop.schedule(slice, 0, TimeUnit.NANOSECONDS);
-        }, System::nanoTime);
+        return new FairExecutor(
+                loop,
+                slice -> {
+                    var _ = loop.schedule(slice, 0, TimeUnit.NANOSECONDS);
+                },
+                System::nanoTime);
     }
 
     /** Runs {@code action} on the calling event loop, after the current task and in the turn of {@code tenant}. */

@@ -1,6 +1,5 @@
 package io.epochstore.server.listener;
 
-import io.netty.handler.codec.http2.Http2LocalFlowController;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.server.memory.CallMemory;
@@ -21,6 +20,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersEncoder;
+import io.netty.handler.codec.http2.Http2LocalFlowController;
 import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
@@ -178,7 +178,8 @@ final class InboundFrameMeter extends Http2FrameListenerDecorator {
     }
 
     /** A message that gRPC does not read yet reserves nothing, since others would evict it as stalled once it is complete. */
-    private void updateWindow(ChannelHandlerContext context, Http2Stream stream, MeteredStream metered, long retryMillis)
+    private void updateWindow(
+            ChannelHandlerContext context, Http2Stream stream, MeteredStream metered, long retryMillis)
             throws Http2Exception {
         RequestMeter requests = metered.getRequestMeter();
         if (requests == null || !stream.state().remoteSideOpen()) {

@@ -1,12 +1,12 @@
 package io.epochstore.server.listener;
 
 import io.epochstore.runtime.DecayingSum;
-import java.time.Duration;
 import io.epochstore.server.memory.EvictingBudget.Account;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 
 /**
  * Applies a method's size limit to the arriving requests of one call, charges what gRPC buffers, and sizes the stream's window. Not thread-safe.

@@ -56,6 +56,10 @@ public final class AppendCredits {
         this.timers = timers;
     }
 
+    public MemoryBudget getBudget() {
+        return budget;
+    }
+
     public Account openAccount(String tenant) {
         return new Account(tenant);
     }

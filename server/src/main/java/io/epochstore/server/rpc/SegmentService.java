@@ -1,13 +1,13 @@
 package io.epochstore.server.rpc;
 
-import com.google.protobuf.ByteString;
-import io.epochstore.core.api.IngestPacer;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.IngestPacer;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
@@ -279,7 +279,8 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     public void ping(PingRequest request, StreamObserver<PingResponse> responses) {
         // A copy, so that a queued response does not retain a large request.
         int length = Math.min(request.getPadding().size(), ProtocolLimits.MAX_SIMPLE_REQUEST_BYTES);
-        ByteString padding = ByteString.copyFrom(request.getPadding().substring(0, length).toByteArray());
+        ByteString padding =
+                ByteString.copyFrom(request.getPadding().substring(0, length).toByteArray());
         completeCall(responses, PingResponse.newBuilder().setPadding(padding).build());
     }
 

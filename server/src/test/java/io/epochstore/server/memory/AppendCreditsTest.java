@@ -21,18 +21,19 @@ class AppendCreditsTest {
     private final MemoryBudget budget = MemoryBudget.createStandalone(864 << 20);
     private final Queue<Runnable> timerActions = new ArrayDeque<>();
     private long nowNanos = BASE_LATENCY_NANOS;
-    private final AppendCredits credits = new AppendCredits(budget, (_, _) -> CompletableFuture.allOf(), () -> nowNanos, new SerialExecutor() {
-        @Override
-        public void execute(Runnable action) {
-            action.run();
-        }
+    private final AppendCredits credits =
+            new AppendCredits(budget, (_, _) -> CompletableFuture.allOf(), () -> nowNanos, new SerialExecutor() {
+                @Override
+                public void execute(Runnable action) {
+                    action.run();
+                }
 
-        @Override
-        public Cancellable schedule(Duration delay, Runnable action) {
-            timerActions.add(action);
-            return () -> {};
-        }
-    });
+                @Override
+                public Cancellable schedule(Duration delay, Runnable action) {
+                    timerActions.add(action);
+                    return () -> {};
+                }
+            });
     private final AppendCredits.Account heavy = credits.openAccount("heavy");
     private final AppendCredits.Account light = credits.openAccount("light");
 

@@ -1,8 +1,8 @@
 package io.epochstore.core.maintenance.compaction;
 
-import io.epochstore.runtime.Environment;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
+import io.epochstore.runtime.Environment;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

@@ -36,6 +36,7 @@ public final class CompactionPacer implements IngestPacer {
 
     /** Steal time and other processes take the rest from a saturated node. */
     private static final double SATURATED_UTILIZATION = 0.5;
+
     private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
     private static final int SMOOTHING_SAMPLES = 8;
 
@@ -130,8 +131,10 @@ public final class CompactionPacer implements IngestPacer {
         long creditBytes;
         synchronized (this) {
             utilization += (sample - utilization) / SMOOTHING_SAMPLES;
-            long recoveryBytes = (long)
-                    (RECOVERY_FACTOR * recentBytes.getSum(nowNanos) * (nowNanos - startNanos) / (double) RECENT_PERIOD.toNanos());
+            long recoveryBytes = (long) (RECOVERY_FACTOR
+                    * recentBytes.getSum(nowNanos)
+                    * (nowNanos - startNanos)
+                    / (double) RECENT_PERIOD.toNanos());
             boolean isBehind = isBehind();
             isPacing = utilization >= SATURATED_UTILIZATION
                     && (isBehind || (isPacing && advance.getUsedBytes() > recoveryBytes));

@@ -190,7 +190,9 @@ final class CompactionRound {
         batchTasks.add(scheduler.forkAction("compaction-batch", () -> {
             try {
                 rewriter.uploadOutputs(batch, charge, retryPermit);
-                pacer.recordProgress(batch.jobs().stream().mapToLong(CompactionJob::getLength).sum());
+                pacer.recordProgress(batch.jobs().stream()
+                        .mapToLong(CompactionJob::getLength)
+                        .sum());
             } catch (ObjectStoreException | CorruptObjectException uploadFailure) {
                 failure.set(uploadFailure);
                 batch.jobs().forEach(job -> skippedSegmentIds.add(job.getSegmentId()));

@@ -1,6 +1,5 @@
 package io.epochstore.server.rpc.append;
 
-import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;

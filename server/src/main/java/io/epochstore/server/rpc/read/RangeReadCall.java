@@ -1,6 +1,5 @@
 package io.epochstore.server.rpc.read;
 
-import io.epochstore.server.listener.AccessInterceptor;
 import static io.epochstore.protocol.Routing.getContainerOfSegment;
 
 import io.epochstore.core.api.Container;
@@ -11,6 +10,7 @@ import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;
