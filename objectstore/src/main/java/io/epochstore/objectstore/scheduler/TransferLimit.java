@@ -56,6 +56,7 @@ final class TransferLimit {
     private long logBytes;
     private long baselineNanos = 50_000_000;
 
+    private long meanLatencyNanos;
     private long changeNanos;
 
     // The current series of decreases, which lasts until growth has undone them.
@@ -99,6 +100,11 @@ final class TransferLimit {
         return cumulativeFactor < 1;
     }
 
+    /** Returns the recent latency of successful log PUTs, which includes the queue of the link. */
+    synchronized long getMeanLatencyNanos() {
+        return meanLatencyNanos;
+    }
+
     /** Lets the refused requests compete again, in the order of their classes. The caller must hold no lock. */
     void dispatchWaiters() {
         if (!hasWaiters) {
@@ -139,6 +145,7 @@ final class TransferLimit {
     }
 
     synchronized void recordLogPut(long sizeBytes, long startNanos, long nowNanos) {
+        meanLatencyNanos += (nowNanos - startNanos - meanLatencyNanos) / WINDOW_SAMPLES;
         if (startNanos - changeNanos < 0) {
             return;
         }

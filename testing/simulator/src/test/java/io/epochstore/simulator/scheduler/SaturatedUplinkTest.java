@@ -47,6 +47,27 @@ class SaturatedUplinkTest {
         });
     }
 
+    @Test
+    void requestThatOnlySharesTheQueueOfTheLogIsNotStalled() {
+        var simulation = new Simulation(1);
+        simulation.run(environment -> {
+            var link = new ModelBucket(simulation, environment.scheduler());
+            link.slowFraction = 1;
+            link.slowMultiple = 200;
+            StoreSession session = new StoreSchedulers(_ -> link, environment, SchedulerSettings.DEFAULT)
+                    .getScheduler(0)
+                    .openSession(RetryPolicy.UNLIMITED);
+            for (int count = 0; count < 8; count++) {
+                session.create("log", ZEROS.slice(0, 100));
+            }
+
+            var record = RequestClass.CHECKPOINT.call(() -> session.createAsync("journal", ZEROS.slice(0, 100), environment.scheduler()));
+            while (!environment.scheduler().awaitCompletion(record, Duration.ofMillis(100))) {
+                assertThat(session.hasStalledRequest((_, _) -> true, Duration.ofSeconds(1))).isFalse();
+            }
+        });
+    }
+
     private static void runScenario(double logBytesPerSecond, Consumer<ModelNode> check) {
         var simulation = new Simulation(1);
         simulation.run(environment -> {
