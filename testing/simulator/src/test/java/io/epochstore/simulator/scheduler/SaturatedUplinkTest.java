@@ -61,9 +61,11 @@ class SaturatedUplinkTest {
                 session.create("log", ZEROS.slice(0, 100));
             }
 
-            var record = RequestClass.CHECKPOINT.call(() -> session.createAsync("journal", ZEROS.slice(0, 100), environment.scheduler()));
+            var record = RequestClass.CHECKPOINT.call(
+                    () -> session.createAsync("journal", ZEROS.slice(0, 100), environment.scheduler()));
             while (!environment.scheduler().awaitCompletion(record, Duration.ofMillis(100))) {
-                assertThat(session.hasStalledRequest((_, _) -> true, Duration.ofSeconds(1))).isFalse();
+                assertThat(session.hasStalledRequest((_, _) -> true, Duration.ofSeconds(1)))
+                        .isFalse();
             }
         });
     }
