@@ -125,7 +125,7 @@ recorded since that commit. A missing feature or a missed speed target is no bug
 | A backup that overlapped `bucket add` or `replace` could not be restored | [Fixed](bug-bucket-change-during-backup.md) | |
 | The loss of an added chunk bucket had no recovery | [Fixed](bug-lost-chunk-bucket.md) | |
 | A chunk bucket that has lost only its identity must be restored or given up whole | [Fixed](bug-chunk-bucket-without-identity.md) | `repair` copies its intact chunks after the retirement |
-| An added bucket's endpoint could not change | [Open](bug-added-bucket-endpoint-change.md) | A fix lost data, and was undone |
+| An added bucket's endpoint could not change | [Fixed](bug-added-bucket-endpoint-change.md) | A first fix lost data, and was undone |
 | A renewal away from a failing bucket could block all requests | [Partly open](bug-renewal-races-with-journal-outage.md) | Open, without a test, for the renewal of a full journal |
 | Retention kept owners in a lost log bucket | [Fixed](bug-retention-writes-to-lost-log-bucket.md) | A truncation in the first seconds of the outage still causes a repair |
 | A corrupt log chunk on MinIO is taken for an outage | [Fixed](bug-unreadable-object-taken-for-outage.md) | |

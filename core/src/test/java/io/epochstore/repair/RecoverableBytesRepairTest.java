@@ -8,6 +8,9 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.epochstore.core.api.AttributeKey;
+import io.epochstore.core.api.AttributeUpdate;
+import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RemovalStore;
 import io.epochstore.core.api.RetentionPolicy;
@@ -101,6 +104,30 @@ class RecoverableBytesRepairTest {
                     .startOffset();
 
             assertThat(startOffset).isZero();
+        });
+    }
+
+    @Test
+    void deletedSegmentWhoseAttributesMayBeLostIsReported() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            cluster.setGracePeriod(Duration.ofDays(1));
+            fixture.replaceOwner();
+            Container container = fixture.owner.container();
+            var put = new AttributeUpdate.Put(new AttributeKey(1, 1), AttributeValue.ofLongs(7));
+            cluster.await(container.updateAttributes(fixture.segmentId, AttributeUpdate.ofPuts(List.of(put))));
+            cluster.await(container.checkpointNow());
+            List<String> earlierKeys = cluster.recoverVersion().journal().tables().stream()
+                    .map(table -> table.key().format())
+                    .toList();
+            cluster.await(container.deleteSegment(fixture.segmentId));
+            cluster.await(container.checkpointNow());
+            fixture.owner.process().kill();
+            earlierKeys.forEach(key -> fixture.damageObject(key, InjectedDamage.Kind.DELETE));
+
+            assertThat(fixture.repairOnce().uncertainRecoverableNames()).containsExactly("truck");
+            assertThat(fixture.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false))
+                            .uncertainRecoverableNames())
+                    .isEmpty();
         });
     }
 

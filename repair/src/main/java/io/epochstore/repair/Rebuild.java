@@ -23,6 +23,7 @@ import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.PackRow;
 import io.epochstore.core.format.metadata.RowCodec;
+import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.history.IdRenewal;
 import io.epochstore.core.history.NewHistory;
@@ -281,6 +282,12 @@ final class Rebuild {
                 segments.listLiveSegments().stream()
                         .filter(segment -> segment.getSuspension().compareTo(segment.getStoredSuspension()) > 0)
                         .map(segment -> FsckReport.SuspendedSegment.of(segment.toRow(), lineage))
+                        .toList(),
+                segments.getSegments().stream()
+                        .filter(segment -> segment.isDeleted()
+                                && segment.keepsBytes()
+                                && segment.getSuspension() == Suspension.APPENDS)
+                        .flatMap(segment -> segment.findName().stream())
                         .toList(),
                 segments.hasLostOperations()
                         || tables.findLossCause(Table.SEGMENTS.encodeKey()).isPresent(),

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
  * @param createdSeals missing permanent seals that were created again
  * @param lostRanges bytes of which no copy survives, except those that an earlier repair has reported
  * @param suspendedSegments those that this repair has suspended, or whose suspension it has widened
+ * @param uncertainRecoverableNames the deleted segments in their grace period whose attributes or last appends may be lost
  * @param segmentsMayBeMissing whether a lost object may have held the only trace of a whole segment
  * @param lostAndFound the entries that this repair has added
  * @param renewedSegments those that have a new id: the reopened ones, or all in a foreign copy. A dry run omits them
@@ -29,6 +30,7 @@ public record RepairReport(
         List<String> createdSeals,
         List<FsckReport.LostRange> lostRanges,
         List<FsckReport.SuspendedSegment> suspendedSegments,
+        List<String> uncertainRecoverableNames,
         boolean segmentsMayBeMissing,
         List<FsckReport.LostAndFoundEntry> lostAndFound,
         List<ResolvedSegment> resolvedSegments,
@@ -46,6 +48,7 @@ public record RepairReport(
                 0,
                 missingSeals,
                 missingSeals.stream().map(Problem::subject).toList(),
+                List.of(),
                 List.of(),
                 List.of(),
                 false,
@@ -75,6 +78,7 @@ public record RepairReport(
                         .map(segment ->
                                 segment.withSegmentId(newIds.getOrDefault(segment.segmentId(), segment.segmentId())))
                         .toList(),
+                uncertainRecoverableNames,
                 segmentsMayBeMissing,
                 lostAndFound,
                 resolvedSegments,

@@ -74,6 +74,10 @@ final class ReportLines {
         report.createdSeals().forEach(key -> lines.add("CREATED " + key + ": a permanent seal"));
         report.lostRanges().forEach(range -> lines.add(formatLostRange(range)));
         report.suspendedSegments().forEach(segment -> lines.add(formatSuspendedSegment(segment)));
+        report.uncertainRecoverableNames()
+                .forEach(name ->
+                        lines.add("UNCERTAIN deleted segment '%s': its recovery may lack attributes or the last appends"
+                                .formatted(name)));
         if (report.segmentsMayBeMissing()) {
             lines.add("UNCERTAIN container " + report.containerId()
                     + ": a segment is lost if only a damaged object recorded it");
