@@ -56,8 +56,9 @@ Nine variants of a quarter slice ran at the same time on an idle 32-core machine
 Runs of one variant differ by up to 10%, so only the sum of the first two changes is certain: two other rounds gave 166 and 195 against 150 and 181. The row for 5 MB changed no PUT count, so it shows the noise.
 The later reading and the longer cycle were rejected, because they add 15 to 20 ms to the median.
 
-Three further changes follow from event counts, and have no comparison: the witness's connection stays on the first loop, it uses the native TLS engine, and another thread's timer
-wakes a loop only if it is due first, which had caused an eighth of the wake-ups in a trace.
+Two further changes follow from profiles, and have no comparison: the witness's connection stays on the first loop, and it uses the native TLS engine.
+
+An eighth of the wake-ups in a trace only moved another thread's timer into the loop's queue. 47059859 omitted those, and was reverted: a loop that wakes late then runs such a timer before earlier ones, and no gain was measured.
 
 ### The witness on the loop
 

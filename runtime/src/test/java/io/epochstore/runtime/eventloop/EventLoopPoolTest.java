@@ -6,13 +6,11 @@ import io.epochstore.runtime.SerialExecutor;
 import io.epochstore.runtime.SystemEnvironment;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -83,19 +81,6 @@ class EventLoopPoolTest {
         assertThat(deadlines).hasSizeLessThanOrEqualTo(5);
         assertThat(MeteredEventLoop.addTimerSlack(400_000_000, 1)).isEqualTo(400_000_000);
         assertThat(MeteredEventLoop.addTimerSlack(Long.MAX_VALUE, 2)).isEqualTo(Long.MAX_VALUE);
-    }
-
-    @Test
-    void timersOfOtherThreadsExpireBeforeAndAfterTheLoopsOwn() throws Exception {
-        EventLoop loop = pool.next();
-        var distant = loop.schedule(() -> {}, 1, TimeUnit.HOURS);
-        for (int round = 0; round < 200; round++) {
-            var earlier = loop.schedule(() -> {}, 1, TimeUnit.MILLISECONDS);
-            Thread.sleep(Duration.ofNanos(round * 5_000L));
-            loop.schedule(() -> {}, 2, TimeUnit.MILLISECONDS).get(30, TimeUnit.SECONDS);
-            assertThat(earlier.isDone()).isTrue();
-        }
-        assertThat(distant.cancel(false)).isTrue();
     }
 
     private EventLoop blockNextLoop() {
