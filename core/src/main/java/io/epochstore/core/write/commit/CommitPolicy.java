@@ -26,6 +26,8 @@ public record CommitPolicy(
     /** The highest commit latency of a fast log. S3 Express takes about 15 ms, and even a small PUT to S3 Standard 30. */
     static final Duration FAST_LOG_LATENCY = Duration.ofMillis(24);
 
+    static final int PHASE_COUNT = 4;
+
     public CommitPolicy {
         checkArgument(
                 !minInterval.isNegative()
@@ -54,6 +56,14 @@ public record CommitPolicy(
     /** Returns the period at which the active containers together write {@code nodeCommitsPerSecond} log chunks. */
     long computeMinCycleNanos(int activeContainerCount) {
         return Duration.ofSeconds(activeContainerCount).toNanos() / nodeCommitsPerSecond;
+    }
+
+    /**
+     * Returns when in its cycle the {@code ordinal}th container writes, if it does so once in every cycle. A long cycle has several
+     * ticks, because on one the last of so many containers would wait for all others.
+     */
+    long computePhaseNanos(long cycleNanos, int ordinal) {
+        return 2 * cycleNanos < 3 * baseInterval.toNanos() ? 0 : ordinal % PHASE_COUNT * cycleNanos / PHASE_COUNT;
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.epochstore.core.write.commit;
 
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -65,6 +66,22 @@ class CommitScheduleTest {
             assertThat(node.tickCount)
                     .isLessThanOrEqualTo(
                             elapsedNanos / CommitPolicy.ADAPTIVE.baseInterval().toNanos() + 5);
+        });
+    }
+
+    @Test
+    void manyContainersWriteInPhasesOfEqualSize() {
+        runNode(CommitPolicy.ADAPTIVE, node -> {
+            List<TestContainer> containers = IntStream.range(0, 64)
+                    .mapToObj(_ -> new TestContainer(node, 400, 45))
+                    .toList();
+            containers.forEach(TestContainer::submitRequest);
+            node.sleep(Duration.ofSeconds(10));
+
+            assertThat(containers.stream()
+                            .collect(Collectors.groupingBy(container -> container.lastWriteNanos, Collectors.counting()))
+                            .values())
+                    .containsExactly(16L, 16L, 16L, 16L);
         });
     }
 
