@@ -11,7 +11,7 @@ Each `bug-*.md` file describes one bug. The [known issues](../README.md#known-is
 | Shared resources | [Store scheduler](store-scheduler.md), [bucket placement](bucket-placement.md), [shared reads](shared-reads.md), [tenants](tenant-fairness.md), [the client](client-fairness.md) |
 | Years of history | [Table growth](table-growth.md), [retention queue](retention-queue.md), [audit and fsck](audit-and-fsck-at-scale.md), [compaction backlog](compaction-backlog.md) |
 | Damage and wrong stores | [Journal loss](journal-loss.md), [containment](damage-containment.md), [backoff](damaged-backoff.md), [repair](repair.md), [repair by proof](repair-by-proof.md), [pins and backups](backup.md), [store identity](store-identity.md), [store checks](store-checks.md) |
-| Stored data | [Chunk checksums](chunk-checksums.md), [compression](compression.md), [metadata tables](metadata-tables.md), [compaction](compaction.md), [inline extents](inline-extents.md), [direct chunks](direct-chunks.md), [local spool](spool.md), [garbage collection](garbage-collection.md), [holds, undo and erasure](data-protection.md), [read checksums](read-checksums.md) |
+| Stored data | [Chunk checksums](chunk-checksums.md), [compression](compression.md), [metadata tables](metadata-tables.md), [compaction](compaction.md), [inline extents](inline-extents.md), [many segments](many-segments-cpu.md), [direct chunks](direct-chunks.md), [local spool](spool.md), [garbage collection](garbage-collection.md), [holds, undo and erasure](data-protection.md), [read checksums](read-checksums.md) |
 | Cluster | [Failover and placement](cluster.md), [health by progress](health-by-progress.md), [active probes](active-probes.md), [second heartbeat path](second-heartbeat-path.md), [congestion](congestion.md), [recovery from an outage](outage-recovery.md), [deadlines](deadlines.md), [handoff latency](handoff-latency.md), [takeover requests](takeover-requests.md), [60 machines](fleet.md), [rolling upgrades](rolling-upgrades.md), [wrong failovers and size](wrong-failovers-and-size.md), [stalled containers](stall-rule.md), [measured capacity](measured-capacity.md) |
 | CPU and latency | [Commit latency](commit-latency.md), [data path](data-path.md), [event loops](event-loops.md), [S3 transport](s3-transport.md), [node CPU](node-cpu.md), [small appends](small-appends.md), [JVM options](jvm-options.md), [CPU account](cpu-account.md), [commit tick](commit-schedule.md), [frames](frame-transport.md), [carrier threads](carrier-threads.md), [polling](polling.md), [thread handoffs](thread-handoffs.md) |
 | Memory | [Memory pool](memory-pool.md), [heap bounds](heap-bounds.md), [many segments](many-segments-heap.md), [takeovers](takeover-memory.md), [memory that clients control](client-memory.md), [eviction](evictable-log.md), [credits and fair queues](credits.md) |

@@ -1,6 +1,5 @@
 package io.epochstore.core.write.commit;
 
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +79,8 @@ class CommitScheduleTest {
             node.sleep(Duration.ofSeconds(10));
 
             assertThat(containers.stream()
-                            .collect(Collectors.groupingBy(container -> container.lastWriteNanos, Collectors.counting()))
+                            .collect(
+                                    Collectors.groupingBy(container -> container.lastWriteNanos, Collectors.counting()))
                             .values())
                     .containsExactly(16L, 16L, 16L, 16L);
         });
