@@ -138,6 +138,8 @@ A quiet second had a p50 of 35 ms and a p99 of 65, so a steady p99 of 70 leaves 
 | A commit interval of 160 ms | The p99 between log chunks was 149 ms in the 10 s after the zone's return, and most slow seconds had a p99 near 200. The median of only seven GETs decided whether the log is fast, so any busy moment slowed the ticks eightfold | A log bucket also has a median over about a thousand GETs |
 | The long lease | 44% of the commits had it, because the first GETs of a process are slow. The crash stall was 1,244 ms | Log buckets always have the short lease |
 
+**The other changes have not been measured on real processes**, alone or together.
+
 The lowest short median of the last 30 s was tried first for the third cause. By arithmetic, it takes S3 Standard for fast in a fifth of the time or more, and was not run.
 
 **A wrong change.** The first version of the 50 ms rule cancelled a slot's timers when it counted as late. If the second copy arrived 200 to 250 ms after the first, the slot then never asked for its journal record.
