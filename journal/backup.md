@@ -79,7 +79,11 @@ Single runs over 8 GB, at load averages of 35 to 40: 0.97 GB/s by default, 1.12 
 compilation dominates a run of this length. None of them was adopted on one noisy run. The profile has the two CRC32C passes at 20% of the Java samples, and the zeroing of buffers at 6%.
 
 On an idle machine at c89ac7a3, with 4 cores for the command alone and latency in both stores, first backups reached 0.58 to 0.81 GB/s on only 1.4 to 1.7 cores. So CPU time was a wrong guess for the limit. We infer that it is
-the 1 GiB of buffers: a 64 MB chunk takes about a second to read and write at the emulator's 90 MB/s a connection. A larger budget was not tried.
+the 1 GiB of buffers: a 64 MB chunk takes about a second to read and write at the emulator's 90 MB/s a connection. By the profile, such a chunk is held for about 1.25 s: 0.3 s for its GETs, 0.1 s for
+the verification and 0.8 s for its PUT. That gives 0.86 GB/s for each GiB, close to the best run. The budget is now 2 GiB, and 64 containers are in progress instead of 16. Neither change has been measured on an idle machine.
+
+A promotion took 15 s for 8 containers of 20,000 chunks, on 4 overloaded cores: 9 s to start, 3 s to reserve the containers, and 1.2 s to commit them. It reads no extent row, so the number of chunks should not matter.
+The nodes served after 77 s, most of it the starts of JVMs without the AOT cache. A first backup of those 154,079 small chunks took 186 s.
 
 ## After a repair
 
