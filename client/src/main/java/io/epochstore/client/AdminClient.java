@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import io.epochstore.client.call.UnaryMethod;
+import io.epochstore.client.call.VersionCheck;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.AcceptRestoreRequest;
 import io.epochstore.protocol.v1.AdminResponse;

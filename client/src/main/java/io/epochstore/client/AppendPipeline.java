@@ -3,6 +3,12 @@ package io.epochstore.client;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Comparators;
+import io.epochstore.client.call.Connection;
+import io.epochstore.client.flow.AppendBuffer;
+import io.epochstore.client.flow.SendPacer;
+import io.epochstore.client.flow.UploadCredits;
+import io.epochstore.client.loop.EventLoop;
+import io.epochstore.client.loop.ScheduledTask;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +48,7 @@ final class AppendPipeline {
     /** Every writer that has had an unresolved append since the last timeout check, whether or not a queue holds one. */
     private final List<WriterSession> activeWriters = new ArrayList<>();
 
-    private NodeTransport.@Nullable Timer timeoutTimer;
+    private @Nullable ScheduledTask timeoutTimer;
 
     AppendPipeline(CallDispatcher dispatcher, RoutingTable routes, ClientConfig config) {
         this.dispatcher = dispatcher;
@@ -83,7 +89,7 @@ final class AppendPipeline {
     Optional<AppendBuffer.Waiter> reserveMemory(AppendBuffer.Account writer, int payloadBytes) {
         checkState(!getLoop().isLoopThread(), "append would block the client's event loop");
         AppendBuffer.Waiter waiter = buffer.addWaiter(writer, payloadBytes);
-        NodeTransport.Timer timer = getLoop().schedule(timeout, () -> buffer.cancelWaiter(waiter));
+        ScheduledTask timer = getLoop().schedule(timeout, () -> buffer.cancelWaiter(waiter));
         try {
             getLoop().getCallbacks().awaitAppends(waiter.result());
         } catch (InterruptedException interrupt) {

@@ -1,5 +1,9 @@
 package io.epochstore.client;
 
+import io.epochstore.client.call.Connection;
+import io.epochstore.client.call.Errors;
+import io.epochstore.client.call.NodeCall;
+import io.epochstore.client.flow.AppendBatch;
 import io.epochstore.protocol.v1.AppendReply;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;

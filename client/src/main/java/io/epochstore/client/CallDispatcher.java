@@ -3,7 +3,16 @@ package io.epochstore.client;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.epochstore.client.call.CallStarter;
+import io.epochstore.client.call.CallTarget;
+import io.epochstore.client.call.Connection;
+import io.epochstore.client.call.FrameClientCall;
+import io.epochstore.client.call.NodeCall;
+import io.epochstore.client.call.RetryGates;
 import io.epochstore.client.frame.MessageCodec;
+import io.epochstore.client.loop.EventLoop;
+import io.epochstore.client.path.ClusterView;
+import io.epochstore.client.path.OwnerPath;
 import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
@@ -30,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * Starts calls to the nodes. It fails all pending work when the client closes, and when a loop task throws, because the
  * state of that work is then unknown. Confined to the event loop.
  */
-final class CallDispatcher {
+final class CallDispatcher implements CallStarter {
     private static final Logger LOG = LoggerFactory.getLogger(CallDispatcher.class);
     private static final CallOptions CALL_OPTIONS =
             CallOptions.DEFAULT.withOnReadyThreshold(FrameClientCall.SEND_BUFFER_BYTES);
@@ -60,7 +69,8 @@ final class CallDispatcher {
         return retryGates;
     }
 
-    EventLoop getLoop() {
+    @Override
+    public EventLoop getLoop() {
         return loop;
     }
 
@@ -85,8 +95,8 @@ final class CallDispatcher {
                 .startCall(connection.index(), method, handler);
     }
 
-    /** Starts a call at exactly {@code target}. */
-    <Q, R> NodeCall<Q, R> startCall(
+    @Override
+    public <Q, R> NodeCall<Q, R> startCall(
             CallTarget target, MethodDescriptor<Q, R> method, NodeCall.Handler<R> handler, NodeCall.Observer observer) {
         checkState(!closed, "call %s started after close", method.getFullMethodName());
         Metadata headers = new Metadata();
@@ -139,8 +149,8 @@ final class CallDispatcher {
         transport.retainChannels(addresses);
     }
 
-    /** See {@link NodeTransport#resetChannel}. */
-    void resetConnection(Connection connection) {
+    @Override
+    public void resetConnection(Connection connection) {
         Optional.ofNullable(frameCalls.remove(connection)).ifPresent(call -> call.closeCall(CONNECTION_CLOSED));
         transport.resetChannel(connection.address(), connection.index());
     }

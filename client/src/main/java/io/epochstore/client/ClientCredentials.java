@@ -3,23 +3,17 @@ package io.epochstore.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.protocol.CallHeaders;
-import io.epochstore.protocol.TrustStores;
 import io.grpc.CallCredentials;
 import io.grpc.ChannelCredentials;
 import io.grpc.CompositeChannelCredentials;
 import io.grpc.Metadata;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.cert.CertificateFactory;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
-import javax.net.ssl.TrustManagerFactory;
 
 /** Creates the argument of {@link ClientConfig#setCredentials}. The host names of nodes are always verified. */
 public final class ClientCredentials {
@@ -62,35 +56,6 @@ public final class ClientCredentials {
                 applier.apply(headers);
             }
         });
-    }
-
-    /** Returns {@code credentials} for a gRPC channel, with a trust manager from {@link TrustStores} for their root certificates. */
-    static ChannelCredentials convertRootCertificates(ChannelCredentials credentials) {
-        if (credentials instanceof CompositeChannelCredentials composite) {
-            return CompositeChannelCredentials.create(
-                    convertRootCertificates(composite.getChannelCredentials()), composite.getCallCredentials());
-        }
-        if (!(credentials instanceof TlsChannelCredentials tls)
-                || tls.getRootCertificates() == null
-                || !tls.incomprehensible(EnumSet.of(TlsChannelCredentials.Feature.MTLS))
-                        .isEmpty()) {
-            return credentials;
-        }
-        try {
-            var authorities = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            authorities.init(TrustStores.createTrustStore(CertificateFactory.getInstance("X.509")
-                    .generateCertificates(new ByteArrayInputStream(tls.getRootCertificates()))));
-            var builder = TlsChannelCredentials.newBuilder().trustManager(authorities.getTrustManagers());
-            if (tls.getPrivateKey() != null) {
-                builder.keyManager(
-                        new ByteArrayInputStream(tls.getCertificateChain()),
-                        new ByteArrayInputStream(tls.getPrivateKey()),
-                        tls.getPrivateKeyPassword());
-            }
-            return builder.build();
-        } catch (IOException | GeneralSecurityException invalid) {
-            throw new IllegalArgumentException("invalid TLS root certificates: " + invalid.getMessage(), invalid);
-        }
     }
 
     /** Only a channel builder parses the files. It is never built, so nothing connects. */

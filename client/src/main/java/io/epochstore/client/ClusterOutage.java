@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import io.epochstore.client.loop.EventLoop;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.slf4j.Logger;

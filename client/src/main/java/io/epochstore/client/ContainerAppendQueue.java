@@ -2,6 +2,12 @@ package io.epochstore.client;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import io.epochstore.client.call.Connection;
+import io.epochstore.client.call.Errors;
+import io.epochstore.client.flow.AppendBatch;
+import io.epochstore.client.flow.Credit;
+import io.epochstore.client.loop.Backoff;
+import io.epochstore.client.loop.ScheduledTask;
 import io.epochstore.protocol.v1.AppendReply;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
@@ -63,7 +69,7 @@ final class ContainerAppendQueue {
     private long consecutiveOverloadCount;
     private long consecutiveRefusalCount;
     private @Nullable AppendStream stream;
-    private NodeTransport.@Nullable Timer backoffTimer;
+    private @Nullable ScheduledTask backoffTimer;
     private @Nullable ErrorDetail lastError;
 
     ContainerAppendQueue(AppendPipeline pipeline, int containerId, int connectionIndex, ContainerRoute route) {

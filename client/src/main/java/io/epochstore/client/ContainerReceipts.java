@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import io.epochstore.client.call.PresentedReceipts;
+import io.epochstore.client.call.UnaryMethod;
 import io.epochstore.protocol.Receipts;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The receipts of everything that the client has seen of one container. Usually that is one. A receipt of another claim joins
  * it until an owner has confirmed that it has the commits of both. Confined to the event loop.
  */
-final class ContainerReceipts {
+final class ContainerReceipts implements PresentedReceipts {
     private static final UnaryMethod<VerifyReceiptsRequest, VerifyReceiptsResponse> VERIFY_RECEIPTS =
             UnaryMethod.ofQuery(SegmentServiceGrpc.getVerifyReceiptsMethod(), VerifyReceiptsResponse::getError);
 
@@ -35,7 +37,8 @@ final class ContainerReceipts {
         this.owner = owner;
     }
 
-    List<Receipt> getReceipts() {
+    @Override
+    public List<Receipt> getReceipts() {
         return List.copyOf(receipts);
     }
 
@@ -51,8 +54,8 @@ final class ContainerReceipts {
         }
     }
 
-    /** Applies the response to a call that has presented {@code presented}. */
-    void replaceReceipts(List<Receipt> presented, Receipt issued) {
+    @Override
+    public void replaceReceipts(List<Receipt> presented, Receipt issued) {
         if (Receipts.isIntact(issued)) {
             receipts.removeIf(receipt -> presented.contains(receipt) && !hasSameClaim(receipt, issued));
             mergeReceipt(issued);

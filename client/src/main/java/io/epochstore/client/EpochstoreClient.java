@@ -5,6 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import io.epochstore.client.call.UnaryMethod;
+import io.epochstore.client.call.VersionCheck;
+import io.epochstore.client.loop.CallbackQueue;
+import io.epochstore.client.loop.EventLoop;
 import io.epochstore.protocol.v1.CreateSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentResponse;
@@ -121,7 +125,7 @@ public final class EpochstoreClient implements AutoCloseable {
     public static EpochstoreClient connect(ClientConfig config) {
         var dispatcher = new CallDispatcher(new SystemTransport(config), config.requestTimeout);
         try {
-            return dispatcher.getLoop().awaitResult(startClient(config, dispatcher));
+            return BlockingCalls.awaitResult(dispatcher.getLoop(), startClient(config, dispatcher));
         } catch (EpochstoreException failure) {
             dispatcher.getLoop().execute(dispatcher::close);
             throw failure;

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.client.call.UnaryMethod;
 import io.epochstore.protocol.Routing;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -57,7 +58,7 @@ final class OwnerCalls {
     /** Blocks, and throws the failure of {@code future} unwrapped. */
     @CanIgnoreReturnValue
     <T> T awaitResult(CompletableFuture<T> future) {
-        return dispatcher.getLoop().awaitResult(future);
+        return BlockingCalls.awaitResult(dispatcher.getLoop(), future);
     }
 
     /** Starts a call for each of {@code inputs}, at most {@code maxPendingCount} at a time, and passes on the results in order. Blocks. */

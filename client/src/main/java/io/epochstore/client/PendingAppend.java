@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.client.loop.CallbackFuture;
 import io.epochstore.protocol.v1.AppendAnnotation;
 
 /** An append from its submission to its result. Confined to the event loop once it is submitted. */

@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import io.epochstore.client.call.UnaryMethod;
 import io.epochstore.protocol.v1.CreatePinRequest;
 import io.epochstore.protocol.v1.CreatePinResponse;
 import io.epochstore.protocol.v1.ListPinsRequest;

@@ -1,6 +1,8 @@
 package io.epochstore.client;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import io.epochstore.client.loop.CallbackFuture;
+import io.epochstore.client.loop.EventLoop;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,6 +3,8 @@ package io.epochstore.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.client.call.Connection;
+import io.epochstore.client.call.NodeCall;
 import io.epochstore.client.frame.PayloadParts;
 import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.v1.ErrorDetail;

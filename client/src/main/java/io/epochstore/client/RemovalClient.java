@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import io.epochstore.client.call.UnaryMethod;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.DiscardSegmentRequest;
 import io.epochstore.protocol.v1.ErrorReason;

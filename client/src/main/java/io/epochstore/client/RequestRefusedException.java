@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstore.client.call.Errors;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.util.OptionalLong;

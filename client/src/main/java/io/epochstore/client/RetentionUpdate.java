@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import io.epochstore.client.call.UnaryMethod;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.SegmentResponse;

@@ -2,6 +2,15 @@ package io.epochstore.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstore.client.call.CallTarget;
+import io.epochstore.client.call.Connection;
+import io.epochstore.client.call.Errors;
+import io.epochstore.client.call.NodeCall;
+import io.epochstore.client.loop.Backoff;
+import io.epochstore.client.loop.EventLoop;
+import io.epochstore.client.loop.ScheduledTask;
+import io.epochstore.client.path.ClusterView;
+import io.epochstore.client.path.WatchTimeout;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.RoutingServiceGrpc;
@@ -62,7 +71,7 @@ final class RouteWatcher implements ClusterView {
     private final Map<String, ErrorDetail> failuresSinceUpdate = new TreeMap<>();
 
     private List<String> liveAddresses = List.of();
-    private NodeTransport.Timer connectTimer = NodeTransport.Timer.NONE;
+    private ScheduledTask connectTimer = ScheduledTask.NONE;
     private @Nullable RoutingTable table;
     private @Nullable ErrorDetail lastError;
 
@@ -221,7 +230,7 @@ final class RouteWatcher implements ClusterView {
     private final class Watch implements NodeCall.Handler<RoutingUpdate> {
         private final Backoff backoff = new Backoff();
         private final WatchTimeout timeout = new WatchTimeout();
-        private NodeTransport.Timer reconnectTimer = NodeTransport.Timer.NONE;
+        private ScheduledTask reconnectTimer = ScheduledTask.NONE;
         private @Nullable String address;
         private boolean responsive;
         private boolean stale;

@@ -2,6 +2,10 @@ package io.epochstore.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstore.client.call.Errors;
+import io.epochstore.client.loop.Backoff;
+import io.epochstore.client.loop.EventLoop;
+import io.epochstore.client.loop.ScheduledTask;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.time.Duration;
@@ -18,8 +22,8 @@ abstract class RoutedOperation implements CallDispatcher.PendingWork {
     private final Destination destination;
     private final Backoff backoff = new Backoff();
     private final Runnable destinationListener = this::followDestination;
-    private NodeTransport.Timer retryTimer = NodeTransport.Timer.NONE;
-    private NodeTransport.Timer timeoutTimer = NodeTransport.Timer.NONE;
+    private ScheduledTask retryTimer = ScheduledTask.NONE;
+    private ScheduledTask timeoutTimer = ScheduledTask.NONE;
     private @Nullable String attemptAddress;
     private @Nullable ErrorDetail lastError;
     private boolean finished;

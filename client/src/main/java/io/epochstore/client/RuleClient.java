@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
+import io.epochstore.client.call.UnaryMethod;
+import io.epochstore.client.call.VersionCheck;
 import io.epochstore.protocol.v1.ChangeRulesRequest;
 import io.epochstore.protocol.v1.ListRulesRequest;
 import io.epochstore.protocol.v1.ListRulesResponse;

@@ -90,7 +90,7 @@ public final class SegmentInputStream extends InputStream {
         }
         if (available() == 0) {
             try {
-                buffer = read.loop.awaitResult(read.readNext());
+                buffer = BlockingCalls.awaitResult(read.loop, read.readNext());
                 bufferIndex = 0;
             } catch (EpochstoreException failure) {
                 // An interrupted wait discards the bytes that it was about to receive, so no read may follow it.

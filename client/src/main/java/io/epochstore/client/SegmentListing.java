@@ -6,6 +6,7 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import io.epochstore.client.call.UnaryMethod;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ListSegmentsRequest;
@@ -104,7 +105,7 @@ final class SegmentListing {
 
         @Override
         protected @Nullable SegmentDescription computeNext() {
-            ListSegmentsResponse response = dispatcher.getLoop().awaitResult(page);
+            ListSegmentsResponse response = BlockingCalls.awaitResult(dispatcher.getLoop(), page);
             if (index == response.getSegmentsCount()) {
                 return endOfData();
             }

@@ -4,7 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.client.flow.AppendBuffer;
 import io.epochstore.client.frame.PayloadParts;
+import io.epochstore.client.loop.CallbackFuture;
+import io.epochstore.client.loop.CallbackQueue;
+import io.epochstore.client.loop.EventLoop;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendAnnotation;
 import io.epochstore.protocol.v1.ErrorReason;
@@ -211,7 +215,7 @@ public final class SegmentWriter implements AutoCloseable {
         try {
             loop.getCallbacks().awaitAppends(opening);
         } catch (InterruptedException interrupt) {
-            throw EventLoop.restoreInterrupt();
+            throw BlockingCalls.restoreInterrupt();
         }
     }
 

@@ -2,6 +2,8 @@ package io.epochstore.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.epochstore.client.call.Connection;
+import io.epochstore.client.call.NodeCall;
 import io.epochstore.client.frame.PayloadParts;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Receipts;

@@ -1,6 +1,8 @@
 package io.epochstore.client;
 
 import com.google.common.base.Suppliers;
+import io.epochstore.client.call.ChannelPool;
+import io.epochstore.client.call.Connection;
 import io.epochstore.client.frame.NodeSocket;
 import io.epochstore.client.frame.NodeSocketFactory;
 import io.grpc.Channel;

@@ -3,6 +3,7 @@ package io.epochstore.client;
 import com.google.common.math.LongMath;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
+import io.epochstore.client.loop.CallbackFuture;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.SubscriptionEvent;
 import io.epochstore.protocol.v1.SubscriptionStart;

@@ -2,6 +2,10 @@ package io.epochstore.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstore.client.call.Errors;
+import io.epochstore.client.call.NodeCall;
+import io.epochstore.client.call.UnaryMethod;
+import io.epochstore.client.call.VersionCheck;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.time.Duration;

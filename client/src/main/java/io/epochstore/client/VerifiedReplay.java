@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
+import io.epochstore.client.call.Errors;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.util.Iterator;
 

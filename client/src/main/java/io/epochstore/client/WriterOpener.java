@@ -3,6 +3,9 @@ package io.epochstore.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.epochstore.client.call.Errors;
+import io.epochstore.client.call.UnaryMethod;
+import io.epochstore.client.loop.EventLoop;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorDetail;

@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import io.epochstore.client.call.UnaryMethod;
 import io.epochstore.protocol.v1.RemoveWriterRequest;
 import io.epochstore.protocol.v1.RemoveWriterResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;

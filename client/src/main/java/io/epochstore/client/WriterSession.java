@@ -4,6 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.epochstore.client.call.Errors;
+import io.epochstore.client.flow.AppendBuffer;
+import io.epochstore.client.flow.SequenceWatermark;
+import io.epochstore.client.flow.UploadCredits;
+import io.epochstore.client.loop.CallbackQueue;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.AppendHeader;
@@ -134,7 +139,7 @@ final class WriterSession {
                 callbacks.awaitAppends(resolvedSequence.whenReached(sequence));
                 callbacks.awaitUnlessDeadlocked(deliveringSequence.whenReached(sequence));
             } catch (InterruptedException interrupt) {
-                throw new OutcomeUnknownException(EventLoop.restoreInterrupt());
+                throw new OutcomeUnknownException(BlockingCalls.restoreInterrupt());
             }
             // The callback thread's next step completes it. A dependent action could queue behind the application's.
             while (!lastResult.isDone() && deliveringSequence.hasReached(sequence)) {

@@ -2,8 +2,8 @@
  * The Java client. Start at {@link io.epochstore.client.EpochstoreClient}.
  *
  * <p>Internally, all routing and retry state is confined to one event loop thread. Public classes pass work to it, and
- * results return through one callback thread, so that application code never delays a retry. The internal classes
- * share this package so that they need not be public.
+ * results return through one callback thread, so that application code never delays a retry. The requests share this package, since they
+ * create its public results and exceptions. The packages {@code loop}, {@code frame}, {@code flow}, {@code call} and {@code path} use none of those.
  *
  * <ul>
  *   <li>An append passes from {@code SegmentWriter} through {@code AppendPipeline}, {@code WriterSession} and

@@ -3,6 +3,8 @@ package io.epochstore.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.client.call.ChannelPool;
+import io.epochstore.client.call.Connection;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.client.ScriptedNode.ReceivedAppend;
+import io.epochstore.client.call.Connection;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.SubscriptionStart;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.epochstore.client.ScriptedNode.ReceivedAppend;
+import io.epochstore.client.call.Errors;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;

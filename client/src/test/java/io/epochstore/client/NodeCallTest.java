@@ -2,6 +2,8 @@ package io.epochstore.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.client.call.NodeCall;
+import io.epochstore.client.loop.EventLoop;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
