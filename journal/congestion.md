@@ -126,3 +126,14 @@ Each scenario ran once, on a machine whose cores were shared with other tests. T
 | 7723278c | `burst` | 0 | 21 | 112 s | 27 |
 | 7723278c | `slow-node` | 1 | 30 | 83 s | 6 |
 | 7723278c | `slow-bucket` | 0 | 17 | 60 s | 12 |
+
+The `burst` scenario was then repeated three times, once for each row, with all its processes on four shared cores. It still does not drain, and the rows differ by no more than their noise may.
+
+| Change, cumulative | Handoffs, with the cold start's | Evicted logs | Highest p99 | Logged violations |
+|---|---:|---:|---:|---:|
+| One limit for the link | 58 | 50 | 114 s | 31 |
+| A stall must outlast eight times the latency of log PUTs; shared retry limits | 60 | 31 | 110 s | 40 |
+| No balancing while all nodes queue | Not recorded | Not recorded | 83 s, constant for the last 50 s | 29 |
+
+The logs show two sources of repeated work. Checkpoints and takeovers that wait in the link's queue are evicted as stalled, while their cancelled uploads keep running.
+And each move makes the next owner read the live log back. Neither was isolated. Aborting a cancelled upload is the next thing to try.

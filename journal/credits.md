@@ -26,8 +26,8 @@ Appends pass no new queue, and a queued call starts in a task of the loop that r
 
 | Class | Lines | Replacement | Lines |
 |---|---|---|---|
-| `AppendWindow`, with a decrease, a validation and a cubic growth | 166 | `AppendCredits`: once in a round trip, the credit becomes what the heaviest tenant holds, times 380 ms over a light tenant's latency. It also took over the attribution from both transports, and the wait for [compaction](compaction-pacing.md) | 152 |
-| `SendWindow`, and the balance of `UploadCredits` | 54 and 78 | One `Credit`, which both use | 45 and 62, and 20 in the queue |
+| `AppendWindow`, with a decrease, a validation and a cubic growth | 166 | `AppendCredits`: once in a round trip, the credit becomes what the heaviest tenant holds, times 380 ms over a light tenant's latency. It also took over the attribution from both transports, and the wait for [compaction](compaction-pacing.md) | 156 |
+| `SendWindow`, and the balance of `UploadCredits` | 54 and 78 | One `Credit`, which both use | 43 and 60, and about 20 in the queue |
 
 The client's policy after `OVERLOADED` is unchanged. A credit that only acknowledgements earn would restart from a probe after each wait for memory, which had [already failed](congestion.md#the-send-window).
 A credit that decays in a fixed time was rejected for the node too: it throttles a heavy tenant whenever the store is slower than that time. [Large gRPC appends](bug-slow-transfers-evict-each-other.md) now have credits.
