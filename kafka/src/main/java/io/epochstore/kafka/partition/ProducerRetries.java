@@ -12,7 +12,7 @@ import org.apache.kafka.common.errors.RetriableException;
  *
  * <p>After a topic's re-creation or a restore, a producer continues at a sequence that the partition does not expect. That looks the same
  * as a batch that has overtaken an earlier one, so it is first refused with a retriable error. Clients resend in order, so if it comes again
- * on the same connection, and no lower sequence has, there is no earlier one.
+ * on the same connection, and no lower sequence has in between, there is no earlier one.
  *
  * <p>librdkafka counts a batch that has timed out as stored, and stops for good if the next one is out of order. That error is therefore
  * reported only for an oldest batch. A connection that has no memory for an entry thus delays an answer, but never ends a producer.
@@ -23,10 +23,24 @@ public final class ProducerRetries {
     /** The batches of one producer for one partition. */
     public record Key(String topicName, int partitionIndex, long producerId, short producerEpoch) {}
 
+    /**
+     * The batches since the producer last returned to an earlier sequence. Those before do not count, since they may have succeeded on
+     * another connection.
+     */
+    private record Round(int lowestSequence, int latestSequence) {
+        Round addArrival(int sequence) {
+            return new Round(isAtOrBefore(sequence, latestSequence) ? sequence : lowestSequence, sequence);
+        }
+
+        Round addFailure(int sequence) {
+            return isAtOrBefore(sequence, lowestSequence) ? new Round(sequence, latestSequence) : this;
+        }
+    }
+
     private final EvictingBudget.Account heap;
 
-    /** The lowest sequence that has arrived since a batch failed which its producer will resend. */
-    private final Map<Key, Integer> lowestSequences = new HashMap<>();
+    /** An entry starts with a failure after which the producer will resend its batch. */
+    private final Map<Key, Round> rounds = new HashMap<>();
 
     /** Its entries are charged to {@code heap}, and end with that account. */
     public ProducerRetries(EvictingBudget.Account heap) {
@@ -35,9 +49,9 @@ public final class ProducerRetries {
 
     /** Call it for every batch in the order of arrival, also for one that fails. Returns whether it is the oldest. */
     public synchronized boolean recordArrival(Key key, int sequence) {
-        Integer lowestSequence = lowestSequences.get(key);
-        lowestSequences.computeIfPresent(key, (_, lowest) -> selectEarlier(lowest, sequence));
-        return lowestSequence != null && lowestSequence == sequence;
+        Round previous = rounds.get(key);
+        rounds.computeIfPresent(key, (_, round) -> round.addArrival(sequence));
+        return previous != null && previous.lowestSequence() == sequence;
     }
 
     /** Returns the failure to report. {@code isOldest} is the result of {@link #recordArrival} for this batch. */
@@ -48,8 +62,8 @@ public final class ProducerRetries {
         boolean isRetriable = reported instanceof RetriableException || !(reported instanceof ApiException);
         if (reported instanceof OutOfOrderSequenceException) {
             removeEntry(key, sequence);
-        } else if (isRetriable && (lowestSequences.containsKey(key) || heap.tryChargeSpare(ENTRY_BYTES))) {
-            lowestSequences.merge(key, sequence, ProducerRetries::selectEarlier);
+        } else if (isRetriable && (rounds.containsKey(key) || heap.tryChargeSpare(ENTRY_BYTES))) {
+            rounds.merge(key, new Round(sequence, sequence), (round, _) -> round.addFailure(sequence));
         }
         return reported;
     }
@@ -60,15 +74,15 @@ public final class ProducerRetries {
 
     /** The batch {@code finalSequence} will not be resent. The entry of a later batch stays. */
     private void removeEntry(Key key, int finalSequence) {
-        Integer lowestSequence = lowestSequences.get(key);
-        if (lowestSequence != null && selectEarlier(lowestSequence, finalSequence) == lowestSequence) {
-            lowestSequences.remove(key);
+        Round round = rounds.get(key);
+        if (round != null && isAtOrBefore(round.lowestSequence(), finalSequence)) {
+            rounds.remove(key);
             heap.release(ENTRY_BYTES);
         }
     }
 
     /** Sequences have 31 bits, and wrap. */
-    private static int selectEarlier(int first, int second) {
-        return (first - second) << 1 <= 0 ? first : second;
+    private static boolean isAtOrBefore(int first, int second) {
+        return (first - second) << 1 <= 0;
     }
 }

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.server.memory.EvictingBudget;
 import java.time.Duration;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,22 @@ class ProducerRetriesTest {
 
         assertThat(failBatch(9, gap)).isInstanceOf(UnprovedSequenceException.class);
         assertThat(retries.recordArrival(KEY, 5)).isTrue();
+    }
+
+    /** The failed batch has succeeded on another node. The partition then returns, and its topic is created again. */
+    @ParameterizedTest
+    @CsvSource({"5, 100", "2147483645, 100"})
+    void batchThatIsNeverResentDoesNotBlockLaterOnes(int failedSequence, int laterSequence) {
+        var unproved = new UnprovedSequenceException("unproved");
+        failBatch(failedSequence, new NotLeaderOrFollowerException("moved"));
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            failBatch(laterSequence, unproved);
+            failBatch(laterSequence + 1, unproved);
+        }
+
+        assertThat(retries.recordArrival(KEY, laterSequence)).isTrue();
+        assertThat(retries.recordArrival(KEY, laterSequence + 1)).isFalse();
     }
 
     @CanIgnoreReturnValue
