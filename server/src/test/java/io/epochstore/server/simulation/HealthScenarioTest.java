@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import io.epochstore.protocol.Routing;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,6 +175,33 @@ class HealthScenarioTest {
         });
     }
 
+    /** The probes succeed, so the container moves only when its live log is full. Its appends commit until then. */
+    @ParameterizedTest
+    @CsvSource({"pack|segment, TRANSIENT", "pack|segment, THROTTLED", "table, TRANSIENT"})
+    void containerWhoseCheckpointsFailOnOneNodeMoves(String chunkKinds, ObjectStoreException.Kind errorKind) {
+        ClusterSimulation.runScript(0, 3, run -> {
+            run.getScheduler().sleep(SETTLING_PERIOD);
+            long segmentId = run.getWorkload().getFirstSegmentId();
+            String victim = run.getFirstSegmentOwner();
+            String keyPattern = "c%d/E\\d+/(%s)/.*".formatted(Routing.getContainerOfSegment(segmentId), chunkKinds);
+            failPuts(run, List.of(victim), key -> key.matches(keyPattern), errorKind);
+
+            run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
+                SegmentWriter writer = scheduler.await(client.openWriter(segmentId));
+                for (int index = 0; index < 1000; index++) {
+                    assertThat(scheduler.await(run.measureLatency(writer.append(new byte[2000]))))
+                            .isLessThan(Duration.ofSeconds(15));
+                    if (!run.getFirstSegmentOwner().equals(victim)) {
+                        break;
+                    }
+                }
+            }));
+
+            assertThat(run.getFirstSegmentOwner()).isNotEqualTo(victim);
+            run.getCluster().getStore().setFaultInjector(_ -> new StoreFault.None());
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"log", "pack"})
     void putsOfOneKindThatFailOnAllNodesChangeNothing(String chunkKind) {
@@ -237,11 +266,16 @@ class HealthScenarioTest {
 
     private static void failPuts(
             ClusterSimulation run, List<String> hosts, String chunkKind, ObjectStoreException.Kind errorKind) {
+        failPuts(run, hosts, key -> key.matches("c[^/]*/E\\d+/" + chunkKind + "/.*"), errorKind);
+    }
+
+    private static void failPuts(
+            ClusterSimulation run, List<String> hosts, Predicate<String> isAffected, ObjectStoreException.Kind errorKind) {
         run.getCluster()
                 .getStore()
                 .setFaultInjector(request -> hosts.contains(request.clientName())
                                 && request.operation() == StoreRequest.Operation.CREATE
-                                && request.key().matches("c[^/]*/E\\d+/" + chunkKind + "/.*")
+                                && isAffected.test(request.key())
                         ? new StoreFault.Fail(errorKind)
                         : new StoreFault.None());
     }
