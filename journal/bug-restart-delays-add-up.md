@@ -12,6 +12,8 @@
   4.5 s, about one failover: three take 16.8 s instead of 23.7 s, and five 25.7 s instead of 39.6 s. Faults in a row still add up, as failovers do, so six exceed 30 s.
 - **Wrong guess.** The shorter wait was first limited to node ids that the assignment lists. A new controller removes the crashed nodes, so later ones still waited, and the test took as long as before.
 - **Cost.** A copy that answers at the original's endpoint, with the same creation times, can become the bootstrap node while all members are paused for 2 s instead of 6 s.
+- **That cost was too high for an outdated snapshot.** On real processes, a pause of 4.5 s let its node replace the only member, which then exited as the supposed copy. One container stayed closed and the
+  other served from the snapshot, so neither store was complete. The shorter wait now also needs a read-only recovery of every container against its committed position. That runs beside the wait for the session, so it never lengthens it.
 - **Successive crashes.** The logs of a model tester's calls of 44 s show the same sum. All three nodes were killed, then the first to serve, then all three
   again. Each restart took 5 to 8 s to reach ZooKeeper, and 10 to 12 s more until the election: once while 40% of the store's requests failed, and once with a bucket down.
   In 48 simulated runs with five successive crashes, power losses or pauses among six nodes, no call took 10 s.

@@ -104,6 +104,16 @@ final class CopyCheck {
         return view.assignment().getStoreIdentity().getEndpointHashesList().contains(endpointHash);
     }
 
+    /** Returns whether no container of this node's store is behind its committed position. */
+    boolean hasCommittedPositions(ClusterView view) {
+        try {
+            verifyContainers(view, /* mustBeComplete= */ false);
+            return true;
+        } catch (IdentityConflictException _) {
+            return false;
+        }
+    }
+
     /** Returns the store id, bucket names, creation times and endpoints of this node's store, which may be a copy. */
     StoreIdentity establishAttributes(ClusterView view) {
         StoreIdentity.Builder identity = StoreIdentity.newBuilder()

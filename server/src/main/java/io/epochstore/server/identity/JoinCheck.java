@@ -56,7 +56,7 @@ final class JoinCheck {
         }
         Outcome outcome = sharesBuckets(getBootstrapNode(view))
                 ? Outcome.PRESENT
-                : new JoinVerification(context, transport, view, copyCheck.isKnownEndpoint(view)).verifyNewObject();
+                : new JoinVerification(context, transport, view, copyCheck).verifyNewObject();
         if (outcome == Outcome.PRESENT) {
             absentCount = 0;
             joinedBootstrapNode = getBootstrapNode(view);

@@ -12,6 +12,9 @@ import io.epochstore.server.assignment.CoordinationException;
 import io.epochstore.server.heartbeat.FailureDetector;
 import io.grpc.Status;
 import io.netty.buffer.Unpooled;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.epochstore.objectstore.ObjectStoreException;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,8 +38,11 @@ final class JoinVerification {
     private final long bootstrapNode;
     private final List<Member> verifiers;
     private final ClusterView view;
-    private final boolean isKnownEndpoint;
+    private final CopyCheck copyCheck;
     private final List<Call> calls = new ArrayList<>();
+
+    @GuardedBy("this")
+    private @Nullable CompletableFuture<Boolean> positionCheck;
 
     /** What the members answered. An earlier constant overrides the later ones. */
     enum Outcome {
@@ -50,10 +56,9 @@ final class JoinVerification {
 
     private record Call(Member verifier, long startNanos, CompletableFuture<Outcome> outcome) {}
 
-    /** @param isKnownEndpoint whether members have used the endpoints of this node's buckets */
-    JoinVerification(IdentityContext context, JoinTransport transport, ClusterView view, boolean isKnownEndpoint) {
+    JoinVerification(IdentityContext context, JoinTransport transport, ClusterView view, CopyCheck copyCheck) {
         this.view = view;
-        this.isKnownEndpoint = isKnownEndpoint;
+        this.copyCheck = copyCheck;
         this.context = context;
         this.transport = transport;
         this.bootstrapNode =
@@ -125,13 +130,16 @@ final class JoinVerification {
                         failure == null ? toOutcome(response) : toOutcome(Status.fromThrowable(failure)));
         // A node with another endpoint may be on a copy, so it waits for the end of the session. Only a member relays
         // heartbeats.
-        if (isKnownEndpoint && view.findMember(verifier.getIncarnation()).isPresent()) {
+        if (copyCheck.isKnownEndpoint(view) && view.findMember(verifier.getIncarnation()).isPresent()) {
             context.getScheduler().start("poll-verifier", () -> abandonCallIfSilent(verifier, outcome));
         }
         return new Call(verifier, startNanos, outcome);
     }
 
-    /** A paused member keeps its session for several seconds. It has failed if it answers neither directly nor through ZooKeeper. */
+    /**
+     * A paused member keeps its session for several seconds. It has failed if it answers neither directly nor through ZooKeeper. A store that is
+     * behind may be a snapshot at the original's endpoint, so its node waits for the end of the session.
+     */
     private void abandonCallIfSilent(Member verifier, CompletableFuture<Outcome> outcome) {
         try {
             if (context.getScheduler().awaitCompletion(outcome, ESCALATION_INTERVAL)) {
@@ -139,12 +147,25 @@ final class JoinVerification {
             }
             long sequence = pollHeartbeatSequence(verifier);
             if (!context.getScheduler().awaitCompletion(outcome, SILENCE_TIMEOUT)
-                    && pollHeartbeatSequence(verifier) == sequence) {
+                    && pollHeartbeatSequence(verifier) == sequence
+                    && isRegistered(verifier)
+                    && context.getScheduler().await(startPositionCheck())) {
                 outcome.complete(Outcome.NO_VERIFIER);
             }
-        } catch (CoordinationException _) {
+        } catch (CoordinationException | ObjectStoreException _) {
             // The outcome stays undecided, and the next attempt polls again.
         }
+    }
+
+    private synchronized CompletableFuture<Boolean> startPositionCheck() {
+        if (positionCheck == null) {
+            positionCheck = context.getScheduler().fork("check-positions", () -> copyCheck.hasCommittedPositions(view));
+        }
+        return positionCheck;
+    }
+
+    private boolean isRegistered(Member verifier) {
+        return context.coordinator().getView().registrations().containsKey(verifier.getIncarnation());
     }
 
     private long pollHeartbeatSequence(Member verifier) {
@@ -157,12 +178,8 @@ final class JoinVerification {
     private Outcome getOutcome(Call call) {
         boolean awaited = !call.outcome().isDone()
                 && context.environment().clock().nanoTime() - call.startNanos() < SILENCE_TIMEOUT.toNanos();
-        boolean registered = context.coordinator()
-                .getView()
-                .registrations()
-                .containsKey(call.verifier().getIncarnation());
         Outcome outcome = call.outcome().getNow(Outcome.UNDECIDED);
-        return outcome == Outcome.UNDECIDED && !awaited && !registered ? Outcome.NO_VERIFIER : outcome;
+        return outcome == Outcome.UNDECIDED && !awaited && !isRegistered(call.verifier()) ? Outcome.NO_VERIFIER : outcome;
     }
 
     private static Outcome toOutcome(VerifyJoinResponse response) {

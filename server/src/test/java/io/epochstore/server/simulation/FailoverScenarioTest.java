@@ -15,6 +15,7 @@ import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.Failover;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
+import io.epochstore.simulator.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -367,6 +368,28 @@ class FailoverScenarioTest {
                             .equals(bootstrapNode)))
                     .isFalse();
             fault.cancel();
+        });
+    }
+
+    /** The snapshot has the original's endpoint and creation times. The pause is shorter than the members' sessions. */
+    @Test
+    void nodeOnAnOutdatedSnapshotDoesNotReplacePausedMembers() {
+        ClusterSimulation.runScript(0, 2, run -> {
+            SimulatedCluster cluster = run.getCluster();
+            SimulatedObjectStore snapshot = cluster.takeStoreSnapshot();
+            run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> scheduler.await(scheduler
+                    .await(client.openWriter(run.getWorkload().getFirstSegmentId()))
+                    .append(new byte[100]))));
+            List<SimulatedNode> members =
+                    cluster.getNodeHosts().stream().map(cluster::getNode).toList();
+
+            members.forEach(member -> member.getEndpoint().process().pause());
+            SimulatedNode node = cluster.startNodeOnSnapshot(snapshot);
+            run.getScheduler().sleep(Duration.ofSeconds(4));
+            members.forEach(member -> member.getEndpoint().process().resume());
+
+            assertThat(run.waitUntil(() -> !node.isRunning())).isTrue();
+            assertThat(members).allMatch(SimulatedNode::isRunning);
         });
     }
 

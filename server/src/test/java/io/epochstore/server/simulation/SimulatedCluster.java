@@ -90,6 +90,17 @@ final class SimulatedCluster {
         return startMisconfiguredNode(copy, zooKeeper);
     }
 
+    /** Unlike a copy, a snapshot keeps the creation times. */
+    SimulatedObjectStore takeStoreSnapshot() {
+        var snapshot = new SimulatedObjectStore(simulation);
+        snapshot.getBackingStore().loadSnapshot(store.getBackingStore());
+        return snapshot;
+    }
+
+    SimulatedNode startNodeOnSnapshot(SimulatedObjectStore snapshot) {
+        return startMisconfiguredNode(snapshot, zooKeeper);
+    }
+
     SimulatedNode startNodeOnSecondZooKeeper() {
         var ensemble = new SimulatedZooKeeper("zookeeper-2", simulation, network, (_, _) -> {});
         ensemble.startServer(SimulatedZooKeeper.Snapshot.EMPTY);
