@@ -1,6 +1,8 @@
 package io.epochstore.server.identity;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.Member;
@@ -12,9 +14,6 @@ import io.epochstore.server.assignment.CoordinationException;
 import io.epochstore.server.heartbeat.FailureDetector;
 import io.grpc.Status;
 import io.netty.buffer.Unpooled;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.epochstore.objectstore.ObjectStoreException;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +23,7 @@ import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt to have a member read a new object of this node in every bucket. Blocks; for one use. */
 final class JoinVerification {
@@ -130,7 +130,8 @@ final class JoinVerification {
                         failure == null ? toOutcome(response) : toOutcome(Status.fromThrowable(failure)));
         // A node with another endpoint may be on a copy, so it waits for the end of the session. Only a member relays
         // heartbeats.
-        if (copyCheck.isKnownEndpoint(view) && view.findMember(verifier.getIncarnation()).isPresent()) {
+        if (copyCheck.isKnownEndpoint(view)
+                && view.findMember(verifier.getIncarnation()).isPresent()) {
             context.getScheduler().start("poll-verifier", () -> abandonCallIfSilent(verifier, outcome));
         }
         return new Call(verifier, startNanos, outcome);
@@ -179,7 +180,9 @@ final class JoinVerification {
         boolean awaited = !call.outcome().isDone()
                 && context.environment().clock().nanoTime() - call.startNanos() < SILENCE_TIMEOUT.toNanos();
         Outcome outcome = call.outcome().getNow(Outcome.UNDECIDED);
-        return outcome == Outcome.UNDECIDED && !awaited && !isRegistered(call.verifier()) ? Outcome.NO_VERIFIER : outcome;
+        return outcome == Outcome.UNDECIDED && !awaited && !isRegistered(call.verifier())
+                ? Outcome.NO_VERIFIER
+                : outcome;
     }
 
     private static Outcome toOutcome(VerifyJoinResponse response) {

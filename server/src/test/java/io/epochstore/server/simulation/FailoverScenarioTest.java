@@ -13,9 +13,9 @@ import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.Failover;
+import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
-import io.epochstore.simulator.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -377,9 +377,11 @@ class FailoverScenarioTest {
         ClusterSimulation.runScript(0, 2, run -> {
             SimulatedCluster cluster = run.getCluster();
             SimulatedObjectStore snapshot = cluster.takeStoreSnapshot();
-            run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> scheduler.await(scheduler
-                    .await(client.openWriter(run.getWorkload().getFirstSegmentId()))
-                    .append(new byte[100]))));
+            run.getScheduler()
+                    .await(run.getWorkload()
+                            .startOperatorTask((client, scheduler) -> scheduler.await(scheduler
+                                    .await(client.openWriter(run.getWorkload().getFirstSegmentId()))
+                                    .append(new byte[100]))));
             List<SimulatedNode> members =
                     cluster.getNodeHosts().stream().map(cluster::getNode).toList();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.runtime.Cancellable;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import io.epochstore.protocol.Routing;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -270,7 +270,10 @@ class HealthScenarioTest {
     }
 
     private static void failPuts(
-            ClusterSimulation run, List<String> hosts, Predicate<String> isAffected, ObjectStoreException.Kind errorKind) {
+            ClusterSimulation run,
+            List<String> hosts,
+            Predicate<String> isAffected,
+            ObjectStoreException.Kind errorKind) {
         run.getCluster()
                 .getStore()
                 .setFaultInjector(request -> hosts.contains(request.clientName())
