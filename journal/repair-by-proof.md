@@ -52,9 +52,12 @@ A missing chunk alone took 23 s: 4 s for the JVM's start, 4 s for recovery and t
 The check before the rebuild takes most of the time. It reads an absent object again for 4 s and a corrupt one for 1 s, and only the delays count.
 Each of about 14 attempts recovered the container again, or read the whole corrupt chunk. It now recovers after the first and the last attempt, and starts a reread at the part that failed.
 
-A LIST takes over 300 ms on that profile, and a repair made about eleven in a row. Five of them now overlap others, which by that figure saves 1.8 s. It has not been timed on an idle machine.
+A LIST takes over 300 ms on that profile, and a repair made about eleven in a row. Five of them now overlap others, which by that figure saves 1.8 s.
 Before that change, at a load average of 60 and without the AOT cache, a corrupt block took 23 s: 5 s to start, 9.5 s for the check, 1.4 s for the fence, 2.7 s for the survey and 3.4 s for the rebuild.
 A missing chunk took 34 s. Its rereads alone take over 4 s, so 10 s is unlikely for that case.
+
+Afterwards, single runs with the AOT cache on 4 cores at a load average of over 75 took 6.3 s without damage, 11.7 s for a corrupt block, 14.5 s for 15 MB of corrupt blocks, and 17.6 s for a missing chunk.
+Over 2 s of each was the JVM's start. The survey fell to 1.1 s, but the cache and the load differ too, so the change's own gain is not isolated. No run was on an idle machine.
 
 ## What failed
 
