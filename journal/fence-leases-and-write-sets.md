@@ -84,6 +84,8 @@ The last is chosen. History B needs a fault in each of the three log buckets, a 
 These limit it:
 
 - A bucket that was emptied lacks its identity, and counts as down. With two buckets down, no takeover proceeds.
+  At first only the periodic probe noticed that, up to 8 s later. A model tester emptied the surviving member just before the takeover of a restarted node, and lost three
+  acknowledged appends. A running node had waited, because heartbeats gave it the position. The contender now expires the members' verification between its scan and its seal.
 - The journal records the committed offset every 24 slots, so a longer loss is reported.
 - Without the witness's end, a member that is only slow is awaited until it counts as unreachable, after 2.2 s.
 - Receipts refuse the clients that saw the lost commits.

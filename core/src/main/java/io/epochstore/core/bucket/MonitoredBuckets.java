@@ -209,6 +209,11 @@ public final class MonitoredBuckets implements BucketDirectory {
         return record.findAddedBucket(index).flatMap(ownership::openRetiredBucket);
     }
 
+    @Override
+    public void expireVerification(int index) {
+        requireNonNull(getEntry(index).verifier()).expireVerification();
+    }
+
     /** Omits the log buckets that are down, since the cluster works without one. A later listing finds their orphans. */
     @Override
     public List<Integer> getListedBuckets() {
@@ -390,7 +395,7 @@ public final class MonitoredBuckets implements BucketDirectory {
                 record = next;
                 for (int index = previous.formatBucketCount(); index < previous.getBucketCount(); index++) {
                     if (unrelocated.contains(index) || !findUri(previous, index).equals(findUri(next, index))) {
-                        requireNonNull(getEntry(index).verifier()).expireVerification();
+                        expireVerification(index);
                     }
                 }
             }

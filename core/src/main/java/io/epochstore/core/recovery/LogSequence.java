@@ -48,6 +48,9 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
     /** Whether the witness would expose the loss of a slot that a write set of two has committed. */
     private volatile boolean isEndWitnessed;
 
+    /** The members of a write set of two, if only one of them can confirm the end of the log. */
+    private volatile List<Integer> unconfirmedMembers = List.of();
+
     LogSequence(LogHeaderLoader loader, EpochRecord epochRecord, Clock clock) {
         this.loader = loader;
         this.store = loader.store();
@@ -95,6 +98,8 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
             }
             omitMember();
         }
+        // A member that was emptied since its last verification has reported its committed slots as absent.
+        unconfirmedMembers.forEach(store.buckets()::expireVerification);
         return loader.getQuorum().sealSlot(copies, seal, fences);
     }
 
@@ -165,6 +170,7 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
                             + " cannot confirm the end of the log. The takeover takes that end from the other bucket",
                     store.containerId(),
                     sealBuckets);
+            unconfirmedMembers = sealBuckets;
         }
         sealBuckets = allBuckets;
     }

@@ -228,6 +228,30 @@ class WriteSetTest {
     }
 
     @Test
+    void takeoverTakesNoEndFromAMemberThatWasEmptiedAfterItsVerification() {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+            fixture.owner.close();
+            fixture.cluster.useWitness();
+            fixture.setDownBucket(1);
+            Container next = fixture.cluster.createContainer("next", TestCluster.CONTAINER_ID);
+            fixture.cluster.sleepMillis(9000);
+            // Only the loss of a slot that the journal does not record can pass for the end of the log.
+            fixture.loseLastSlotInBucket2();
+            fixture.buckets.setLossyBucket(2);
+            fixture.buckets.loseIdentity();
+
+            var _ = next.open(TakeoverHint.NONE);
+            fixture.cluster.sleepMillis(15_000);
+
+            assertThat(fixture.cluster.getObjects()).doesNotContainKey("c3/epoch/E2");
+            fixture.setDownBucket(4);
+            fixture.cluster.sleepMillis(30_000);
+            fixture.assertHasAllAppends(next);
+        });
+    }
+
+    @Test
     void takeoverThatWaitsForTheLastCopyBacksOff() {
         runWithOutage(fixture -> {
             fixture.reduceWriteSet();

@@ -184,12 +184,12 @@ public final class SimulatedBuckets {
     }
 
     /** Declares that the log bucket {@code bucket} loses objects, so that the outage of any other must end. */
-    void setLossyBucket(int bucket) {
+    public void setLossyBucket(int bucket) {
         lossyBucket = bucket;
     }
 
     /** Makes the bucket of {@link #setLossyBucket} lose its identity until {@link #restoreBucket}. */
-    void loseIdentity() {
+    public void loseIdentity() {
         Map<String, byte[]> objects = getClusterObjects(lossyBucket).getObjects();
         lostClusterObjects.putAll(objects);
         objects.clear();

@@ -45,6 +45,9 @@ public interface BucketDirectory extends BucketLayout {
         return Optional.empty();
     }
 
+    /** Makes the next request to the added bucket {@code index} fail unless that bucket still has its identity. */
+    default void expireVerification(int index) {}
+
     /** Returns an active chunk bucket, chosen by health and load, or {@link #HASHED} for the only format bucket. */
     int chooseChunkBucket();
 
