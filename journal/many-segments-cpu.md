@@ -25,7 +25,7 @@ The local runs shared four cores at load averages of 60 to 120, and each ran onc
 | Before | 0.49 cores; p99 about 450 ms |
 | Dense rows behind an index of `int`s, with a segment in its stored encoding: about 195 bytes for a segment and its writer instead of 570 | 0.33 cores. With a pack age of 7 minutes, 0.8 to 2.1 cores for 70 to 320 chunks a second |
 | `ClockCache`, `BlockCursor` and `QueryMemo`; tiny extents share a buffer; the scan of the packs builds no rows | 0.18 cores; p99 260 to 370 ms. With a pack age of 10 minutes, 0.43 cores for 530 chunks a second |
-| `AgeDeadlines` | With the default pack age, 0.27 cores for 81 chunks a second, from minute 21 on |
+| `AgeDeadlines` | With the default pack age, 0.27 cores for 82 chunks a second from minute 21 on, and 194,000 chunks within the hour |
 
 - **The lookups of inline extents were quadratic.** A merge deletes pages from the lowest segment id on, so each lookup below its cursor crossed all their tombstones, in each of 15 packs. Neighboring
   segments now share that scan. A single read still crosses them; stopping at a tombstone would assume that a page's range is never reused, which a repair does not promise.
@@ -56,7 +56,7 @@ The takeover is slower than in 9b870776, probably because sparse checkpoints now
 
 ## Remains
 
-- **Write amplification** is 5.2 during compaction: 1.3 for the log, 2.0 for packs and their merges, 0.9 for chunks and 1.1 for tables. Reaching 4 needs one of the rewrites to go.
+- **Write amplification** is 5.4 during compaction: 1.3 for the log, 2.0 for packs and their merges, 1.0 for chunks and 1.1 for tables. Reaching 4 needs one of the rewrites to go.
 - **600,000 segments** exceed the row cache. On a starved machine the node acknowledged 1,300 to 56,000 of the 60,000 appends a second. The client's default buffer of 512 MiB holds over a million tiny appends, which is more
   than its request timeout of work, so they timed out. With a buffer of 64 MiB, five minutes had no failure, and a p99 of up to 61 s. A limit by the rate of acknowledgements would remove the need for that setting, but
   must not block writers in an outage.
