@@ -30,7 +30,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Inspects and operates a cluster. Thread-safe. Its futures behave like those of {@link EpochstoreClient}. */
 public final class AdminClient {
@@ -90,14 +92,24 @@ public final class AdminClient {
 
     /** Returns the nodes and the owner of each container, as one node knows them. */
     public CompletableFuture<GetClusterStatusResponse> getTopology() {
-        return sendRequest(() -> anyNode, GET_TOPOLOGY, GetClusterStatusRequest.getDefaultInstance(), requestTimeout);
+        return sendRequest(
+                () -> anyNode,
+                GET_TOPOLOGY,
+                GetClusterStatusRequest.getDefaultInstance(),
+                requestTimeout,
+                Function.identity());
     }
 
     /** Returns the report of the node at {@code address}, with a timeout of 2 seconds. */
     public CompletableFuture<NodeReport> getNodeStatus(String address) {
         ClientConfig.validateAddress(address);
         Destination node = createFixedDestination(address);
-        return sendRequest(() -> node, GET_NODE_STATUS, GetNodeStatusRequest.getDefaultInstance(), NODE_STATUS_TIMEOUT);
+        return sendRequest(
+                () -> node,
+                GET_NODE_STATUS,
+                GetNodeStatusRequest.getDefaultInstance(),
+                NODE_STATUS_TIMEOUT,
+                Function.identity());
     }
 
     /** Returns the topology, and the report of every node that responds within 2 seconds. */
@@ -120,7 +132,7 @@ public final class AdminClient {
                 .setContainerId(containerId)
                 .setTargetNodeId(targetNodeId)
                 .build();
-        return sendRequest(() -> anyNode, MOVE, request, requestTimeout).thenApply(MoveContainerResponse::getRoute);
+        return sendRequest(() -> anyNode, MOVE, request, requestTimeout, MoveContainerResponse::getRoute);
     }
 
     /** Moves all containers off a node, and excludes it from placement until it restarts. */
@@ -221,14 +233,18 @@ public final class AdminClient {
                 .setStartOffset(startOffset)
                 .setCreationToken(creationToken)
                 .build();
-        return sendRequest(() -> routes.getRouteOfName(name), BEGIN_IMPORT, request, requestTimeout)
-                .thenApply(BeginImportResponse::getSegmentId);
+        return sendRequest(
+                () -> routes.getRouteOfName(name),
+                BEGIN_IMPORT,
+                request,
+                requestTimeout,
+                BeginImportResponse::getSegmentId);
     }
 
     /** Gives a segment from {@link #beginImport} attributes and commit times, until its retention policy is first set. */
     public CompletableFuture<Void> importMetadata(ImportMetadataRequest request) {
-        return sendToOwner(Routing.getContainerOfSegment(request.getSegmentId()), IMPORT_METADATA, request)
-                .thenAccept(response -> {});
+        return sendToOwner(
+                Routing.getContainerOfSegment(request.getSegmentId()), IMPORT_METADATA, request, response -> null);
     }
 
     /** Gives one node the lag of a replica, for the cluster's status. The timeout is 2 seconds, since a late report understates it. */
@@ -243,8 +259,9 @@ public final class AdminClient {
         return new PinClient(this);
     }
 
-    <Q, R> CompletableFuture<R> sendToOwner(int containerId, UnaryMethod<Q, R> method, Q request) {
-        return sendRequest(() -> routes.getRoute(containerId), method, request, requestTimeout);
+    <Q, R, T extends @Nullable Object> CompletableFuture<T> sendToOwner(
+            int containerId, UnaryMethod<Q, R> method, Q request, Function<R, T> converter) {
+        return sendRequest(() -> routes.getRoute(containerId), method, request, requestTimeout, converter);
     }
 
     private CompletableFuture<Void> runMaintenance(
@@ -260,14 +277,19 @@ public final class AdminClient {
 
     private <Q> CompletableFuture<Void> sendCommand(
             Supplier<Destination> destination, UnaryMethod<Q, AdminResponse> method, Q request, Duration timeout) {
-        return sendRequest(destination, method, request, timeout).thenAccept(response -> {});
+        return sendRequest(destination, method, request, timeout, response -> null);
     }
 
-    private <Q, R> CompletableFuture<R> sendRequest(
-            Supplier<Destination> destination, UnaryMethod<Q, R> method, Q request, Duration timeout) {
+    private <Q, R, T extends @Nullable Object> CompletableFuture<T> sendRequest(
+            Supplier<Destination> destination,
+            UnaryMethod<Q, R> method,
+            Q request,
+            Duration timeout,
+            Function<R, T> converter) {
         return dispatcher
                 .getLoop()
                 .getCallbacks()
-                .toCallbackFuture(UnaryOperation.send(dispatcher, destination, method, request, timeout));
+                .toCallbackFuture(UnaryOperation.send(dispatcher, destination, method, request, timeout)
+                        .thenApply(converter));
     }
 }

@@ -36,6 +36,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -256,7 +257,7 @@ public final class EpochstoreClient implements AutoCloseable {
                 () -> getSegmentInfo(segmentId)
                         .thenApply(SegmentInfo::retention)
                         .thenApply(updateFunction),
-                (method, request) -> sendRequest(locateSegment(segmentId), method, request));
+                (method, request) -> sendRequest(locateSegment(segmentId), method, request, Function.identity()));
         return callbacks.toCallbackFuture(update.start());
     }
 
@@ -264,7 +265,7 @@ public final class EpochstoreClient implements AutoCloseable {
     public CompletableFuture<Void> deleteSegment(long segmentId) {
         DeleteSegmentRequest request =
                 DeleteSegmentRequest.newBuilder().setSegmentId(segmentId).build();
-        return sendRequest(locateSegment(segmentId), DELETE, request).thenAccept(response -> {});
+        return sendRequest(locateSegment(segmentId), DELETE, request, response -> null);
     }
 
     /**
@@ -276,7 +277,7 @@ public final class EpochstoreClient implements AutoCloseable {
                 .setSegmentId(segmentId)
                 .setTimeMillis(time.toEpochMilli())
                 .build();
-        return sendRequest(locateSegment(segmentId), FIND_OFFSET, request).thenApply(FindOffsetResponse::getOffset);
+        return sendRequest(locateSegment(segmentId), FIND_OFFSET, request, FindOffsetResponse::getOffset);
     }
 
     /**
@@ -290,8 +291,11 @@ public final class EpochstoreClient implements AutoCloseable {
                 .setSinceMillis(clampToMillis(since))
                 .setUntilMillis(clampToMillis(until))
                 .build();
-        return sendRequest(locateSegment(segmentId), FIND_EVENT_TIME_RANGE, request)
-                .thenApply(response -> new OffsetRange(response.getStartOffset(), response.getEndOffset()));
+        return sendRequest(
+                locateSegment(segmentId),
+                FIND_EVENT_TIME_RANGE,
+                request,
+                response -> new OffsetRange(response.getStartOffset(), response.getEndOffset()));
     }
 
     /**
@@ -309,28 +313,44 @@ public final class EpochstoreClient implements AutoCloseable {
 
     /** Returns the value of one attribute. */
     public CompletableFuture<Optional<ByteString>> getAttribute(long segmentId, long namespace, long index) {
-        return scanAttributes(segmentId, namespace, index, index, 1)
-                .thenApply(found -> found.stream().findFirst().map(Attribute::value));
+        return scanAttributes(
+                segmentId,
+                namespace,
+                index,
+                index,
+                1,
+                found -> found.findFirst().map(Attribute::value));
     }
 
     /** Returns the attribute with the highest index that is at most {@code index}. */
     public CompletableFuture<Optional<Attribute>> findFloorAttribute(long segmentId, long namespace, long index) {
-        return scanAttributes(segmentId, namespace, Long.MIN_VALUE, index, 1)
-                .thenApply(found -> found.stream().findFirst());
+        return scanAttributes(segmentId, namespace, Long.MIN_VALUE, index, 1, Stream::findFirst);
     }
 
     /** Returns up to {@code limit} attributes, at most 256, from {@code lastIndex} down to {@code firstIndex}, both inclusive. */
     public CompletableFuture<List<Attribute>> scanAttributes(
             long segmentId, long namespace, long firstIndex, long lastIndex, int limit) {
+        return scanAttributes(segmentId, namespace, firstIndex, lastIndex, limit, Stream::toList);
+    }
+
+    private <T> CompletableFuture<T> scanAttributes(
+            long segmentId,
+            long namespace,
+            long firstIndex,
+            long lastIndex,
+            int limit,
+            Function<Stream<Attribute>, T> converter) {
         ScanAttributesRequest request = ScanAttributesRequest.newBuilder()
                 .setSegmentId(segmentId)
                 .setInterval(AttributeUpdate.createInterval(namespace, firstIndex, lastIndex))
                 .setLimit(limit)
                 .build();
-        return sendRequest(locateSegment(segmentId), SCAN_ATTRIBUTES, request)
-                .thenApply(response -> response.getEntriesList().stream()
-                        .map(entry -> new Attribute(entry.getIndex(), entry.getValue()))
-                        .toList());
+        return sendRequest(
+                locateSegment(segmentId),
+                SCAN_ATTRIBUTES,
+                request,
+                response -> converter.apply(response.getEntriesList().stream()
+                        .map(entry -> new Attribute(entry.getIndex(), entry.getValue()))));
     }
 
     /** Opens a writer with a new random id. */
@@ -492,13 +512,12 @@ public final class EpochstoreClient implements AutoCloseable {
 
     private <Q> CompletableFuture<SegmentInfo> requestSegment(
             Supplier<Destination> destination, UnaryMethod<Q, SegmentResponse> method, Q request) {
-        return sendRequest(destination, method, request)
-                .thenApply(response -> SegmentInfo.fromMessage(response.getSegment()));
+        return sendRequest(destination, method, request, response -> SegmentInfo.fromMessage(response.getSegment()));
     }
 
-    private <Q, R> CompletableFuture<R> sendRequest(
-            Supplier<Destination> destination, UnaryMethod<Q, R> method, Q request) {
-        return callbacks.toCallbackFuture(
-                UnaryOperation.send(dispatcher, destination, method, request, requestTimeout));
+    private <Q, R, T extends @Nullable Object> CompletableFuture<T> sendRequest(
+            Supplier<Destination> destination, UnaryMethod<Q, R> method, Q request, Function<R, T> converter) {
+        return callbacks.toCallbackFuture(UnaryOperation.send(dispatcher, destination, method, request, requestTimeout)
+                .thenApply(converter));
     }
 }

@@ -42,26 +42,24 @@ public final class PinClient {
                 .setTimeoutMillis(timeout.toMillis())
                 .setReason(reason)
                 .build();
-        return admin.sendToOwner(containerId, CREATE, request)
-                .thenApply(response -> response.getVersion().toByteArray());
+        return admin.sendToOwner(
+                containerId, CREATE, request, response -> response.getVersion().toByteArray());
     }
 
     /** Restarts the timeout of a pin. The result is false if the pin has been released, which is final. */
     public CompletableFuture<Boolean> renewPin(int containerId, long pinId) {
-        return admin.sendToOwner(containerId, RENEW, buildRequest(containerId, pinId))
-                .thenApply(RenewPinResponse::getRenewed);
+        return admin.sendToOwner(containerId, RENEW, buildRequest(containerId, pinId), RenewPinResponse::getRenewed);
     }
 
     /** Releases a pin of a backup or a restore, if it exists. */
     public CompletableFuture<Void> releasePin(int containerId, long pinId) {
-        return admin.sendToOwner(containerId, RELEASE, buildRequest(containerId, pinId))
-                .thenAccept(response -> {});
+        return admin.sendToOwner(containerId, RELEASE, buildRequest(containerId, pinId), response -> null);
     }
 
     public CompletableFuture<List<PinReport>> listPins(int containerId) {
         ListPinsRequest request =
                 ListPinsRequest.newBuilder().setContainerId(containerId).build();
-        return admin.sendToOwner(containerId, LIST, request).thenApply(ListPinsResponse::getPinsList);
+        return admin.sendToOwner(containerId, LIST, request, ListPinsResponse::getPinsList);
     }
 
     private static PinRequest buildRequest(int containerId, long pinId) {

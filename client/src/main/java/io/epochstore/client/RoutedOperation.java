@@ -9,6 +9,7 @@ import io.epochstore.client.loop.ScheduledTask;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +80,10 @@ abstract class RoutedOperation implements CallDispatcher.PendingWork {
         stopAttempt();
         lastError = error;
         Object cause = error.getReason() == ErrorReason.OVERLOADED ? failedAddress : destination;
-        retryTimer = dispatcher.getRetryGates().scheduleRetry(cause, backoff.recordFailure(loop), destinationListener);
+        // A node can refuse thousands of subscriptions for good, and still accept other operations.
+        retryTimer = dispatcher
+                .getRetryGates()
+                .scheduleRetry(List.of(cause, getClass()), backoff.recordFailure(loop), destinationListener);
         destination.reportFailure(failedAddress, error);
     }
 

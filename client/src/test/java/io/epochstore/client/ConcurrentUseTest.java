@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.RemoveWriterResponse;
+import io.epochstore.protocol.v1.SegmentResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -477,6 +478,19 @@ class ConcurrentUseTest extends ScriptedClusterFixture {
         waitUntil(first::isDone);
         assertThat(callback).succeedsWithin(Duration.ofSeconds(1)).isEqualTo(false);
         assertThat(laterCallback.join()).isEqualTo("epochstore-client-callback");
+    }
+
+    @Test
+    void callbackThatJoinsAllOfConvertedResponsesReturns() throws Exception {
+        var callback = openWriter(nodeA, SEGMENT_ID)
+                .append(PAYLOAD)
+                .thenRun(() -> CompletableFuture.allOf(client.truncateSegment(SEGMENT_ID, 0))
+                        .join());
+
+        nodeA.takeAppend().acknowledge(0);
+        nodeA.truncations.take().complete(SegmentResponse.getDefaultInstance());
+
+        assertThat(callback).succeedsWithin(Duration.ofSeconds(10));
     }
 
     @Test

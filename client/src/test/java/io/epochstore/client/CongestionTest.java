@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.epochstore.client.ScriptedNode.ReceivedAppend;
 import io.epochstore.client.call.Connection;
+import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.SegmentResponse;
 import io.epochstore.protocol.v1.SubscribeResponse;
 import io.epochstore.protocol.v1.SubscriptionStart;
 import java.time.Duration;
@@ -76,16 +78,7 @@ class CongestionTest extends ScriptedClusterFixture {
 
         int refusedCount = 0;
         for (long endNanos = System.nanoTime() + 2_000_000_000; System.nanoTime() - endNanos < 0; ) {
-            var exchange = nodeA.subscribes.take();
-            var response = SubscribeResponse.newBuilder();
-            for (SubscriptionStart start : exchange.request().getStartsList()) {
-                refusedCount++;
-                response.addEventsBuilder()
-                        .setSubscriptionId(start.getSubscriptionId())
-                        .getErrorBuilder()
-                        .setReason(ErrorReason.OVERLOADED);
-            }
-            exchange.responses().onNext(response.build());
+            refusedCount += refuseNextSubscriptions();
         }
         Set<Long> resumedOffsets = new HashSet<>();
         while (resumedOffsets.size() < subscriptionCount) {
@@ -93,6 +86,46 @@ class CongestionTest extends ScriptedClusterFixture {
         }
 
         assertThat(refusedCount).isLessThan(4 * subscriptionCount);
+    }
+
+    @Test
+    void retryOfARequestDoesNotWaitForThoseOfRefusedSubscriptions() throws Exception {
+        for (int index = 0; index < 3000; index++) {
+            var unused = client.subscribe(SEGMENT_ID, index, (offset, data) -> {});
+        }
+        for (int refusedCount = 0; refusedCount < 3100; ) {
+            refusedCount += refuseNextSubscriptions();
+        }
+
+        var truncation = client.truncateSegment(SEGMENT_ID, 0);
+        nodeA.truncations
+                .take()
+                .complete(SegmentResponse.newBuilder()
+                        .setError(ErrorDetail.newBuilder().setReason(ErrorReason.OVERLOADED))
+                        .build());
+
+        // Behind the subscriptions, the retry would wait for a minute.
+        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+        while (nodeA.truncations.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            var unused = refuseNextSubscriptions();
+        }
+        assertThat(nodeA.truncations).hasSize(1);
+        nodeA.truncations.take().complete(SegmentResponse.getDefaultInstance());
+        truncation.join();
+    }
+
+    /** Answers one request with {@code OVERLOADED}, and returns the number of its subscriptions. */
+    private int refuseNextSubscriptions() throws InterruptedException {
+        var exchange = nodeA.subscribes.take();
+        var response = SubscribeResponse.newBuilder();
+        for (SubscriptionStart start : exchange.request().getStartsList()) {
+            response.addEventsBuilder()
+                    .setSubscriptionId(start.getSubscriptionId())
+                    .getErrorBuilder()
+                    .setReason(ErrorReason.OVERLOADED);
+        }
+        exchange.respond(response.build());
+        return response.getEventsCount();
     }
 
     @Test

@@ -66,7 +66,7 @@ public final class CallbackQueue {
         }
     }
 
-    /** Returns a future for the application that repeats the result of {@code source} on the callback thread. */
+    /** Returns a future for the application that repeats the result of {@code source} on the callback thread. Convert the result before this call: a stage of the returned future cannot complete while a callback waits for it. */
     public <T> CompletableFuture<T> toCallbackFuture(CompletableFuture<T> source) {
         return repeatResult(source, executor);
     }
