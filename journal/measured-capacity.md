@@ -48,6 +48,36 @@ Three nodes served 24 containers at 12 MB/s on a busy machine. One node's link t
 
 The worst stall is shorter, but more intervals are slow: one checkpoint filled that queue, so even one container suffered, whereas an excluded node serves nothing.
 
+## On separate machines: failovers in circles
+
+With the limit and the score, the worst p99 before the loss of a zone fell from 21 s to between 2 and 8 s. After that loss, at peak, the cluster collapsed for 170 s with a p99 of 100 s, which was worse than without them.
+
+- The survivors could send 4.2 of the 4.8 GB/s that they needed, so a backlog was unavoidable.
+- **Wrong guess: a move is free for its target.** For about 20 s it serves 1,000 subscriptions again, and sends about 5,000 GETs for each container. Healthy nodes were measured during that burst, and cut to 10 to 30%.
+- Their containers saturated the next nodes, of which three had 58 to 68 instead of 17. Limits fell further with each round.
+
+The model now charges a container's demand once more for 15 s after each move. All columns use that model.
+
+| Scenario | Before both changes | With the limit and the score | With the rules for catch-ups, spare nodes and queued probes |
+|---|---|---|---|
+| Three slow nodes for 10 minutes | 0.3, 8.6; 85 | 0.1, 3.6; 144 | 0.4, 4.3; 83 |
+| Up to four slow nodes, changing each minute | 74, 120; 2,275 | 20, 38; 1,197 | 3.0, 12; 593 |
+| Three slow nodes and a lost zone | 27, 31; 108 | 5.6, 8.8; 236 | **21, 24**; 155 |
+| Four slow nodes and a lost zone, with 20 s at 1.5 times the load | 27, 29; 116 | 15, 18; 103 | 15, 22; 106 |
+| All nodes overloaded for 30 s | 25, 30; 854 | 24, 28; 19 | 24, 28; 4 |
+
+The third row is the price of fewer moves: the slow nodes wait for relief until the others have absorbed the failover. The model does not reproduce the circles in the fourth row, so it does not prove that they are gone.
+The rules were not measured alone, except for these:
+
+| Variant | Result in the second scenario |
+|---|---|
+| A limit from the throughput of 10 s, which a burst lowers less | The node shed so slowly that its probes excluded it after 9 s. Removed |
+| No verdict at all during a catch-up | The first scenario had a maximum of 14 s, since a nearly empty node catches up after every move. Its threshold is 2 s instead |
+| A node's own queue may exclude it through its probes | p99 of 19, 52, 40 and 3.4 s in four seeds: each exclusion overloaded the next nodes. Without that, 2.8, 4.1, 3.0 and 3.4 s |
+| At most 1.3 times the mean load on a node, instead of 1.4 | The fourth scenario had a p99 of 50 s instead of 14 s, because the slow nodes got the rest |
+
+**A bug of the first version.** The decay of the median counted from a monotonic time of 0. With the simulation's negative clock it made the median huge, so that no transfer probe counted.
+
 ## Cost
 
 A node that was saturated once needs about two minutes to regain its weight, instead of 21 s. A node that stays slow is saturated again every 20 to 60 s, because only load shows its capacity; each time, a few containers fail over.

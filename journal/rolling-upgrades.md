@@ -40,3 +40,18 @@ and the new nodes had no AOT cache. The harness marked the timings invalid, so t
 
 A run with six nodes in batches of two ended before its first drain: the command's JVM did not connect within its 5 s. Batches have run only in the simulation.
 `rolling-restart` was not measured.
+
+## An old controller on real processes
+
+With `FAIL_NEW_NODES=1`, two of three nodes are upgraded from format 5 to 8, and then both pause, and later crash. The old node becomes the controller, and assigns itself their containers. The machine was heavily loaded.
+
+| Fault | Refused opens | Result |
+|---|---:|---|
+| Pause of 4 s | 60 | The new nodes reclaimed the role and the containers |
+| Crash; the restart took 22 s | 126 | The same |
+
+The benchmark's 167,117 appends had no violation and no failure, and neither the verifier nor `fsck` found anything. The refusals are retryable, but the upgraded containers are unavailable while no new node runs: the slowest append took 27 s,
+and a restart of over 30 s would have timed appends out.
+
+An earlier run showed a defect. A resumed node still resigned for 2 s after a failed write to ZooKeeper, so the old node claimed the role, and the new one claimed it back as the newer: 18 claims in 1.1 s. A successful write now ends the
+resignation, which left 3. No automated test covers that.

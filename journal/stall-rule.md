@@ -37,9 +37,9 @@ acted: when the live log is full. The second store probe costs $0.09 a node and 
 | Kinds of trial move | 4 | 4 | 1 |
 | `Timer` fields | 11 | 10 | 10 |
 | `Duration` constants | 20 | 16 | 16 |
-| Lines | 2,150 | 2,500 | CONTROLLER_LINES |
+| Lines | 2,150 | 2,500 | 2,626 |
 
-The rule for overdue checkpoints is gone, and the one for saturation is new. `server/health` has HEALTH_LINES lines and 12 durations, instead of 686 and 7. The code thus grew again.
+The rule for overdue checkpoints is gone, and the one for saturation is new. `server/health` has 964 lines and 14 durations, instead of 686 and 7. The code thus grew again.
 
 ## Wrong guess
 

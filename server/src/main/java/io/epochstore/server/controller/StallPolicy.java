@@ -10,8 +10,8 @@ import java.time.Duration;
  * Takes a container from a member on which it does not open or commit. That is faster than the probes, and also covers a
  * defect that they cannot see. Not thread-safe.
  *
- * <p>The container itself may be the cause. So its timeout doubles with each move, and it stays once it has stalled on most
- * members.
+ * <p>The container itself may be the cause. So its timeout doubles with each move, and it makes at most half as many moves
+ * as there are members.
  */
 final class StallPolicy {
     private final ContainerReports reports;

@@ -100,6 +100,7 @@ class ContainerProgressTest extends ControllerFixture {
     void containerThatStallsEverywhereVisitsOnlyMostMembers() {
         LongStream.rangeClosed(4, 6).forEach(member -> registerMember(member, "node-" + member));
         runForSeconds(60);
+        long initialEpoch = assignment.getContainers(0).getEpoch();
         Set<Long> visitedMembers = new HashSet<>();
         stalls = (member, containerId) -> {
             if (containerId == 0) {
@@ -113,6 +114,7 @@ class ContainerProgressTest extends ControllerFixture {
         }
 
         assertThat(visitedMembers).hasSize(4);
+        assertThat(assignment.getContainers(0).getEpoch()).isEqualTo(initialEpoch + 3);
     }
 
     @Test
