@@ -67,6 +67,8 @@ of each of 200 seeds with the forced settings above. The new variant also frees 
 | Before | 2.02 | 2.49 | 3.19 |
 | After | 1.73 | 2.24 | 2.64 |
 
+With all these changes, 2,000 seeds with one log bucket had 58,740 takeovers, and 1,500 with three had 45,944. None failed.
+
 ## The cluster simulation
 
 At 3b4faa7b, seed 776 of 1,000 failed `StallsAreBounded` with a call of 11.4 s. A container had stalled for 6 s on a node whose log PUTs failed, and was failed over.
