@@ -68,6 +68,11 @@ and its socket class is not public. `TransactionConnection` therefore speaks the
 It decides nothing. It goes to the server of the main session, and closes when that session changes its state. Any failure other than a conflict repeats the batch in the session, where the versions make that safe.
 A new connection ends the witness's session of leases, as a reconnection does, since its server may have been restored. The simulators have no sockets, and run the task-based path.
 
+## The result
+
+The whole of fleet-slice gave 204, 205 and 192 MB per CPU-second, alternating with 162, 168 and 165 at 9b870776. **The ratio is 1.23, and the target of 2 is missed.** The quarters had suggested about 1.3; they have no moves and no peers,
+and the measured commit includes other changes. In a profile like the first, the witness fell from 594 to 180 ms a GB, and sleeping and waking from 759 to 378. [docs/performance.md](../docs/performance.md#main-job) has the other workloads.
+
 ## The compiler, again
 
 Each cell has two runs in the same setting; compare within a group. *Long* training lasts 40 to 50 s with a commit interval of 30 to 40 ms, and *medium* inlining is 120, 1000 and 9.
