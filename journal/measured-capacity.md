@@ -81,3 +81,9 @@ The rules were not measured alone, except for these:
 ## Cost
 
 A node that was saturated once needs about two minutes to regain its weight, instead of 21 s. A node that stays slow is saturated again every 20 to 60 s, because only load shows its capacity; each time, a few containers fail over.
+
+## An independent check
+
+- Without the cost of a move, the rules for catch-ups make changing slow nodes worse in one of two seeds: a p99 of 2.1 s and a maximum of 11.2 s, which had been below 2 and 8 s. `SaturationTest` runs both models.
+- On real processes, one of three nodes had 15 times slower PUTs. It was saturated within 15 s and lost three of its four containers, and no append failed.
+- **Open.** Two nodes shared a link of 40 Mbit/s with a queue of 8 MB, and were offered 11 MB/s. One still counted as saturated. Its handoffs timed out, the takeovers took 19 s, and some segments had no acknowledgement for 78 s.

@@ -33,10 +33,8 @@ final class FluidCluster {
     private static final double COMMIT_SECONDS = 0.12;
     private static final int TAKEOVER_STEPS = 7;
 
-    /** For this long after a move, a container takes {@link #MOVE_COST_FACTOR} times its demand from its member's capacity, besides its load. */
+    /** For this long after a move, a container takes {@link #moveCostFactor} times its demand from its member's capacity, besides its load. */
     private static final int CATCH_UP_STEPS = 75;
-
-    private static final double MOVE_COST_FACTOR = 1;
 
     /** After this delay of its queue, the owner is fenced instead. */
     private static final double HANDOFF_TIMEOUT_SECONDS = 2;
@@ -48,6 +46,7 @@ final class FluidCluster {
     private Controller controller = new Controller(1);
     private Assignment assignment = ClusterView.createEmpty(CONTAINER_COUNT).assignment();
     private double demandFactor;
+    private double moveCostFactor = 1;
     private long nowNanos;
     private int failoverCount;
     private int handoffCount;
@@ -105,6 +104,10 @@ final class FluidCluster {
 
     int getHandoffCount() {
         return handoffCount;
+    }
+
+    void setMoveCostFactor(double factor) {
+        moveCostFactor = factor;
     }
 
     void setDemandFactor(double factor) {
@@ -209,7 +212,7 @@ final class FluidCluster {
                 .sum();
         double moveCost = containers.stream()
                 .filter(container -> container.servingMember == member && container.remainingSteps > -CATCH_UP_STEPS)
-                .mapToDouble(container -> MOVE_COST_FACTOR * demandFactor * container.demand)
+                .mapToDouble(container -> moveCostFactor * demandFactor * container.demand)
                 .sum();
         double capacity = Math.max(node.capacity / 4, node.capacity - moveCost);
         double servedFraction = Math.min(1, capacity * STEP_SECONDS / Math.max(1, queuedBytes));

@@ -11,7 +11,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Members whose probes succeed while they are idle, but which cannot carry their share. */
 class SaturationTest {
@@ -35,8 +35,9 @@ class SaturationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 1})
-    void slowMembersChangeEveryMinute(long seed) {
+    @CsvSource({"0, 0, 2000, 8000", "1, 0, 2100, 12000", "0, 1, 5000, 20000", "1, 1, 5000, 20000"})
+    void slowMembersChangeEveryMinute(long seed, double moveCostFactor, long maxP99Millis, long maxDelayMillis) {
+        cluster.setMoveCostFactor(moveCostFactor);
         var random = new Random(seed);
         for (int minute = 0; minute < 10; minute++) {
             setAllCapacities(FULL_CAPACITY);
@@ -44,8 +45,8 @@ class SaturationTest {
             cluster.runForSeconds(60);
         }
 
-        assertThat(cluster.getDelayMillis(0.99)).isLessThan(5_000);
-        assertThat(cluster.getDelayMillis(1)).isLessThan(20_000);
+        assertThat(cluster.getDelayMillis(0.99)).isLessThan(maxP99Millis);
+        assertThat(cluster.getDelayMillis(1)).isLessThan(maxDelayMillis);
     }
 
     @Test
@@ -75,8 +76,10 @@ class SaturationTest {
         assertThat(cluster.getAssignment().getMembersList()).allMatch(entry -> entry.getLoadLimitBytesPerSecond() == 0);
     }
 
-    @Test
-    void slowMembersGetOnlyTheirLimitOfALostZone() {
+    @ParameterizedTest
+    @CsvSource({"0, 8000", "1, 25000"})
+    void slowMembersGetOnlyTheirLimitOfALostZone(double moveCostFactor, long maxDelayMillis) {
+        cluster.setMoveCostFactor(moveCostFactor);
         SLOW_MEMBERS.forEach(member -> cluster.setCapacity(member, SLOW_CAPACITY));
         cluster.runForSeconds(30);
         cluster.clearStatistics();
@@ -84,7 +87,7 @@ class SaturationTest {
         List.of(2L, 5L, 8L, 12L, 14L).forEach(cluster::silenceMember);
         cluster.runForSeconds(120);
 
-        assertThat(cluster.getDelayMillis(1)).isLessThan(25_000);
+        assertThat(cluster.getDelayMillis(1)).isLessThan(maxDelayMillis);
         assertThat(cluster.getFailoverCount()).isLessThan(200);
     }
 
