@@ -252,9 +252,8 @@ final class ContainerAppendQueue {
 
     /** A node that refuses the resend too waits for memory, which says nothing about its rate. It gets only a probe, as does one that keeps refusing for another reason. */
     private boolean hasCredit() {
-        return (consecutiveOverloadCount > 1 || consecutiveRefusalCount > MAX_FULL_RESENDS)
-                ? credit.getSpent() < PROBE_BYTES
-                : credit.hasRoom(/* nowNanos= */ 0);
+        boolean sendsOnlyProbe = consecutiveOverloadCount > 1 || consecutiveRefusalCount > MAX_FULL_RESENDS;
+        return sendsOnlyProbe ? credit.getSpent() < PROBE_BYTES : credit.hasRoom(/* nowNanos= */ 0);
     }
 
     private void removeCreditLimit() {

@@ -25,8 +25,8 @@ final class TableWarmUp {
     /** Fewer, because these reads compete with the rows that clients wait for. */
     private static final int CLAIM_ROW_COUNT = 4096;
 
-    /** Usually covers the rows of a claim in three rounds: an index, the first block and the rest. */
-    private static final int READ_AHEAD_BLOCKS = 16;
+    /** A read-ahead by this figure usually covers the rows in three rounds: an index, the first block and the rest. */
+    private static final int MIN_ROWS_PER_BLOCK = 256;
 
     private final TableStore tableStore;
     private final Scheduler tasks;
@@ -52,7 +52,8 @@ final class TableWarmUp {
         }
         loadedChunks = journal.tables();
         var tables = new MetadataView(
-                journal.containerId(), tableStore.openView(journal.tables()).withReadAhead(READ_AHEAD_BLOCKS));
+                journal.containerId(),
+                tableStore.openView(journal.tables()).withReadAhead(rowCount / MIN_ROWS_PER_BLOCK));
         return CompletableFuture.allOf(
                         tasks.fork("warm-up", () -> tables.getCounter(Counter.NEXT_SERIAL)),
                         tasks.fork(

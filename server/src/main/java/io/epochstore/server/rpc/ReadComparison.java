@@ -3,6 +3,7 @@ package io.epochstore.server.rpc;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.heartbeat.PeerHealth;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.storehealth.StoreMonitor;
@@ -46,6 +47,9 @@ public final class ReadComparison {
     /** An object that only this node failed to read in the latest comparison. It outlasts the move of its container. */
     private volatile Optional<String> misreadKey = Optional.empty();
 
+    /** Whether this node's commits queue. Its comparisons, which have a lower priority, are then slow too. */
+    private volatile boolean congested;
+
     /** Confined to the cluster agent's thread. */
     private CompletableFuture<?> comparison = CompletableFuture.allOf();
 
@@ -64,6 +68,7 @@ public final class ReadComparison {
 
     /** Starts a comparison if one is due. Call it at each tick of the cluster agent, since a recheck may clear damage soon. */
     public void onTick() {
+        congested = host.summarizeCommits().getPeakDelayMillis() > PeerHealth.CONGESTED_LATENCY_MILLIS;
         if (!comparison.isDone()) {
             return;
         }
@@ -110,12 +115,13 @@ public final class ReadComparison {
         scheduler.sleep(COMPARISON_INTERVAL);
     }
 
-    /** Throws if a failure of {@code read} gives no verdict on {@code key}, because its bucket is throttling or unreachable. */
+    /** Throws if a failure of {@code read} gives no verdict on {@code key}, because this node is congested, or the bucket is throttling or unreachable. */
     private boolean awaitIntact(String key, CompletableFuture<Boolean> read) {
         try {
             if (!context.scheduler().awaitCompletion(read, ROUND_TIMEOUT)) {
                 throw new ObjectStoreException(
-                        ObjectStoreException.Kind.TRANSIENT, "the read of " + key + " is pending");
+                        congested ? ObjectStoreException.Kind.THROTTLED : ObjectStoreException.Kind.TRANSIENT,
+                        "the read of " + key + " is pending");
             }
             return context.scheduler().await(read);
         } catch (ObjectStoreException failure) {

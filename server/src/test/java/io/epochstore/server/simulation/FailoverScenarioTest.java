@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -155,6 +156,45 @@ class FailoverScenarioTest {
 
             assertThat(succeeded).isCompletedWithValue(true);
             assertThat(latency).isLessThan(MAX_CALL_LATENCY);
+        });
+    }
+
+    @Test
+    void slowReadOfAnOwnerWhoseCommitsQueueIsNoWrongRead() {
+        runWithStoredPayload((run, read) -> {
+            String owner = run.getFirstSegmentOwner();
+            Scheduler scheduler = run.getScheduler();
+            var readCount = new AtomicInteger();
+            BiFunction<Duration, StoreFault, StoreFault> deferFault =
+                    (delay, fault) -> new StoreFault.Defer(scheduler.fork("queue", () -> {
+                        scheduler.sleep(delay);
+                        return fault;
+                    }));
+            run.getCluster().getStore().setFaultInjector(request -> {
+                if (request.key().contains("/log/") && request.key().matches("c\\d.*")) {
+                    return deferFault.apply(Duration.ofMillis(1_500), new StoreFault.None());
+                }
+                if (!request.clientName().equals(owner) || !request.key().contains("/segment/")) {
+                    return new StoreFault.None();
+                }
+                return readCount.getAndIncrement() == 0
+                        ? new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT)
+                        : deferFault.apply(Duration.ofSeconds(20), new StoreFault.None());
+            });
+            var appending = new AtomicBoolean(true);
+            CompletableFuture<Void> appends = run.getWorkload().startOperatorTask((client, tasks) -> {
+                var writer = tasks.await(client.openWriter(run.getWorkload().getFirstSegmentId()));
+                while (appending.get()) {
+                    tasks.await(writer.append(new byte[1]));
+                }
+            });
+            scheduler.sleep(Duration.ofSeconds(10));
+            var _ = scheduler.fork("read", read::getAsBoolean);
+
+            assertThat(run.waitUntil(() -> hasExclusionForWrongReads(run))).isFalse();
+            assertThat(readCount).hasValueGreaterThan(2);
+            appending.set(false);
+            scheduler.await(appends);
         });
     }
 
