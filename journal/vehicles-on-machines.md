@@ -81,3 +81,26 @@ I considered loading inherited log chunks into the page cache at their first mis
 page loads already equal the ingest in bytes. The cheaper remedies are fewer moves, and reads that yield to commits.
 
 **These machines cannot carry the peak without a zone.** Ten nodes must then send 4.8 GB/s. The five good ones reached 600 to 750 MB/s, where their tunnel's process has a full core, and the others 240.
+
+## Runs 5 and 6, at f0bfdfae
+
+This commit moves nothing onto nodes whose commits queue, shares one retry limit among a client's operations, and charges reads to the transfer limit. The nodes had 6,000 MB, and were the best 15 of 22 new machines.
+Run 6 used the same nodes at half the rate, without the four worst emulators and two worst generators. [The docs](../docs/fleet.md#a-segment-for-each-vehicle) have both reports.
+
+| At 1,000 MB/s | Run 1 | Run 3 | Run 5 |
+|---|---:|---:|---:|
+| One generator's worst p99 of a second before the peak, s | 24.8 | 8.7 | 3.9 |
+| The second at which it was next below 2 s, after the cut at 120 | 223 | Never | 199, and for good at 206 |
+| Unexplained takeovers | 118 | No report | 47 |
+| Appends per CPU-second | 23,100 | | 31,400 |
+| `getsPerGB` | 10,583 | | 6,731 |
+
+The machines differed between runs, and run 5 had the best ones and more memory. **No change has a figure of its own here**, except the memory size in runs 3 and 4.
+
+Two more faults showed:
+
+- A saturated node was excluded for wrong reads, in the middle of the backlog. Its comparison read a whole pack at the priority of a replay, and six rounds of 1 s counted as six failures. A congested node now gives no verdict.
+- In both runs the controller was in the lost zone. It was replaced after 3 s, but the zone's other four nodes were failed over 5 to 6 s after that. In runs 1, 3 and 4, all went within a second. I first blamed an
+  election in ZooKeeper, but the new controller's write had succeeded. The delay matches the expiry of their sessions, so either the rule for shared faults applied, or the new controller had no second monitor yet. This is open.
+
+The full workload waits for a quarter that meets its targets. On these machines it would only measure their tunnels.
