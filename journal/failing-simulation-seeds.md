@@ -57,7 +57,7 @@ At 71e84674, seeds 1 to 5,500 had 164,017 takeovers and no failure. About 3,600 
 |---|---|---|
 | 100910 | `fsck` reported a missing journal record | It was right: the injector had removed that last record. The checker restores such a record in its copy, but not over the seal of a contender that had yet to claim. It now does |
 | 101339 | A bucket was retired with live log chunks | The injector removed a whole epoch at the instant of the retirement, and the check then read the epoch before. It now reads a copy with the lost objects |
-| 334 | An acknowledged append was lost | The [remaining fault set](fence-leases-and-write-sets.md#a-lost-member-and-an-empty-zookeeper) of write sets, which the injector now avoids |
+| 334 | An acknowledged append was lost | A real loss, caused by opening without a member of the write set. [Write sets are removed](fence-leases-and-write-sets.md#write-sets-are-removed) |
 
 The bound of 3 s had little margin, so the variant that reads only proven slots before the wait for a lease was tried again, now that its outliers had an explanation. The table has the slowest fault-free takeover
 of each of 200 seeds with the forced settings above. The new variant also frees its admission while it waits for a member; the two changes were not measured separately.
@@ -67,7 +67,8 @@ of each of 200 seeds with the forced settings above. The new variant also frees 
 | Before | 2.02 | 2.49 | 3.19 |
 | After | 1.73 | 2.24 | 2.64 |
 
-With all these changes, 2,000 seeds with one log bucket had 58,740 takeovers, and 1,500 with three had 45,944. None failed.
+With these changes, write sets and a narrowed injector, 2,000 seeds with one log bucket had 58,740 takeovers, and 1,500 with three had 45,944. None failed.
+Without write sets and with the original injector, seeds 1 to 1,000 pass with random layouts and with three log buckets, in 62,385 takeovers.
 
 ## The cluster simulation
 

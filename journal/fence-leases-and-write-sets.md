@@ -1,5 +1,7 @@
 # Fence leases and write sets
 
+Leases remain. Write sets were [removed](#write-sets-are-removed).
+
 ## Problem
 
 Each commit read two fences after its PUT. That added a round trip (the p50 of `fleet-slice` rose from 132 to 171 ms) and 3,700 GETs a GB. With one of three log
@@ -80,7 +82,7 @@ Only a further write tells them apart, and the only other place is a chunk bucke
 | A marker without payload beside the PUTs; not built | Closed if the crash leaves a marker without its slot | Reported | Its p99 alone is 66 ms |
 | **Open with any majority** | Opens | Offsets are reused | One PUT to S3 Express |
 
-The last is chosen. History B needs a fault in each of the three log buckets, a crash and the loss of ZooKeeper's data. With one log bucket, which is the default, the silent loss and ZooKeeper's alone have that result.
+The last was chosen first, in cb50ad56, and [then reverted](#write-sets-are-removed). History B needs a fault in each of the three log buckets, a crash and the loss of ZooKeeper's data. With one log bucket, which is the default, the silent loss and ZooKeeper's alone have that result.
 These limit it:
 
 - A bucket that was emptied lacks its identity, and counts as down. With two buckets down, no takeover proceeds.
@@ -96,9 +98,20 @@ The matrix now has a tenth fault, Member down, and 1,024 sets. With three log bu
 Member down with Bucket and Outage, with Bucket and No revocation, and with Content and No revocation. In the last, the omitted member answers a read although it has no fence.
 
 **Wrong guess: history B is too rare for the simulation.** Seed 334 of 1,500 produced it: a bucket that lost objects continuously, a witness that was rolled back, a third bucket that was down, and then a member
-that one node could not reach for 2 s. In the quarter of the runs whose witness loses data, the lossy bucket now keeps a copy that is neither complete nor recorded in the journal. No invariant changed.
+that one node could not reach for 2 s. In the quarter of the runs whose witness loses data, the lossy bucket was then made to keep a copy that is neither complete nor recorded in the journal. That hid a real loss, and is undone.
 
 A member that hung at its seal, and not at its fence, cost about 2 s. One rule now covers both requests.
+
+## Write sets are removed
+
+Opening with any majority was a wrong decision. It was taken to keep the latency targets in reach, on the argument that one log bucket has a similar fault set. But it lost acknowledged bytes where the previous
+code had not: in seed 334, and on real processes with an emptied member. The simulation passed only with a weaker fault injector. Waiting for the member is safe, but keeps a lost zone closed.
+
+So the owner again waits for a journal record behind two of three copies, and `WriteSet` is deleted; 6bdd76f4 is one of the last commits that has it. A lost zone with an empty ZooKeeper opens, history B is reported,
+and the fault sets of write sets are gone. A contender still reads the sets of earlier epochs, and waits for their members as at first. The injector is as it was.
+
+The cost is the second row of the table above: while a log bucket is down, each commit takes two more round trips to S3 Standard. The latency targets of `zonal-log` are out of reach, and the run has not been
+repeated. The timelines below were taken with write sets. A third copy in a chunk bucket is the most promising safe improvement.
 
 ## Why the sets of leases remain
 

@@ -7,8 +7,9 @@
  * all fences of a round appear at its end, and a seal that may be lost is lost at once.
  *
  * FAULTS is a sum of the FAULT_* bits; by default, a run has one of the tolerated sets in init. model/fault-matrix checks all sets,
- * also with SERIAL_PROTOCOL, which has no leases and no write sets. Each mutant flag removes one rule of docs/takeover.md.
- * Code: owner is EpochLog, FenceLease and WriteSet; contender is EpochRecovery and LogSequence. */
+ * also with SERIAL_PROTOCOL, which has no leases and no write sets.
+ * NO_WRITE_SETS is the current owner; contenders still meet the write sets of earlier versions. Each mutant flag removes one rule of docs/takeover.md.
+ * Code: owner is EpochLog and FenceLease; contender is EpochRecovery and LogSequence. */
 
 #define FAULT_CLOCK 1               /* no clock of the owner advances, so no lease expires */
 #define FAULT_BUCKET 2              /* log bucket 0 loses any object at any time; the only log bucket loses only its fence */
@@ -19,7 +20,6 @@
 #define FAULT_WITNESS_OUTAGE 64     /* the owner's requests to the witness fail, or the witness is emptied */
 #define FAULT_NO_REVOCATION 128     /* the contender does not reach the owner's witness, and the owner notices nothing */
 #define FAULT_WITNESS_REWIND 256    /* the witness loses the last slot, but no journal record before the last */
-#define FAULT_MEMBER_DOWN 512       /* a member of a write set of two is unreachable from the contender */
 #define HAS_FAULT(fault) ((faults & (fault)) != 0)
 
 #define ABSENT 0
@@ -38,7 +38,7 @@
 #define OFFSET(version) ((version) >> 3)
 #define WRITE_SET(version) ((version) & 7)
 #define IS_RECORD(index) (journal[index] != ABSENT && journal[index] != SEAL)
-#ifdef MUTANT_WRITE_SET_WITHOUT_WITNESS
+#ifdef UNSAFE_WRITE_SET_WITHOUT_WITNESS
 #define REQUIRED_SET(version) WRITE_SET(version)
 #else
 #define REQUIRED_SET(version) (in_proposal_session -> WRITE_SET(version) : all_buckets)
@@ -47,9 +47,9 @@
 
 #if defined(MUTANT_TWO_COPIES_UNCONFIRMED)
 #define IS_CONFIRMED(set) (SIZE(set) >= 2)
-#elif defined(MUTANT_WRITE_SET_SHRINKS_BEFORE_RECORD)
+#elif defined(UNSAFE_WRITE_SET_SHRINKS_BEFORE_RECORD)
 #define IS_CONFIRMED(set) COVERS((pending_version -> WRITE_SET(pending_version) : committed_version), set)
-#elif defined(MUTANT_WRITE_SET_GROWS_AFTER_RECORD)
+#elif defined(UNSAFE_WRITE_SET_GROWS_AFTER_RECORD)
 #define IS_CONFIRMED(set) COVERS(committed_version, set)
 #else
 #define IS_CONFIRMED(set) (COVERS(committed_version, set) && (!pending_version || COVERS(pending_version, set)))
@@ -106,7 +106,7 @@ end:
   :: put_copy(1)
   :: put_copy(2)
   :: atomic { all_buckets == 7 && !pending_version && record_count < RECORD_COUNT ->
-#ifdef MUTANT_WRITE_SET_RECORD_OMITS_OFFSET
+#ifdef UNSAFE_WRITE_SET_RECORD_OMITS_OFFSET
        offset = OFFSET(committed_version);
 #else
        offset = acked || OFFSET(committed_version);
@@ -114,7 +114,7 @@ end:
        if :: SIZE(stored) >= 2 -> offset = 1 :: skip fi;
        if
        :: pending_version = VERSION(offset, 7)
-#ifndef SERIAL_PROTOCOL
+#if !defined(SERIAL_PROTOCOL) && !defined(NO_WRITE_SETS)
        :: pending_version = VERSION(offset, 3)
 #ifdef FAULTS
        /* The default run omits this mirror image of the first set. */
@@ -207,10 +207,7 @@ end_damaged_journal:
     has_content = has_content || OFFSET(version);
     if
     :: version = WRITE_SET(version)
-    /* The contender revokes the epoch again. It omits a member that is unreachable, or late while the witness has the end. */
-    :: HAS_FAULT(FAULT_MEMBER_DOWN) && SIZE(version) == 2 ->
-       if :: witness_revoked = 1; has_content = has_content || witness_has_slot :: HAS_FAULT(FAULT_NO_REVOCATION) fi;
-       version = all_buckets
+    /* A member is down, so the contender revokes the epoch again. */
 #ifdef MUTANT_SEAL_OUTSIDE_WRITE_SET
     :: version = all_buckets
 #else
@@ -287,8 +284,6 @@ init {
     if
     :: faults = WITNESS_FAULTS | FAULT_BUCKET | FAULT_SEALS
     :: faults = FAULT_NO_REVOCATION | FAULT_CONTENT
-    :: all_buckets == 7 -> faults = WITNESS_FAULTS | FAULT_MEMBER_DOWN
-    :: all_buckets == 7 -> faults = FAULT_BUCKET | FAULT_MEMBER_DOWN
     :: all_buckets == 1 -> faults = FAULT_WITNESS_OUTAGE | FAULT_CLOCK | FAULT_SEALS
     fi;
 #endif

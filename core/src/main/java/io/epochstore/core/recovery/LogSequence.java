@@ -116,8 +116,8 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
     /**
      * Blocks until the owner can commit no further slot. Must follow the journal's seal, and precede the log's.
      *
-     * <p>Either member of a write set of two may have lost the last slots, so this asks both. Any majority replaces them if
-     * one is down: the other has every committed slot, unless it has lost objects.
+     * <p>Either member of an earlier version's write set of two may have lost the last slots, so this needs both. Any majority
+     * suffices if one is down and the witness would expose that loss, or if an operator is replacing it.
      *
      * @param checkWitness returns whether the witness has the last slot that a write set of two has committed
      * @return whether it may have committed one since {@link #createFence}, so that the caller must read the end again
@@ -126,6 +126,7 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
         sealBuckets = sealedVersion.listWriteSet();
         if (!sealedVersion.reducedWriteSet().isEmpty()) {
             isEndWitnessed = checkWitness.getAsBoolean();
+            warnOfUnreachableMembers();
             loader.account().runWithoutAdmission(loader.scheduler(), () -> {
                 if (!sealBuckets.stream().allMatch(this::isActive)
                         || !loader.getQuorum().tryCreateFenceInMembers(listFencedCopies(), fences, isEndWitnessed)) {
@@ -162,14 +163,25 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
         return store.buckets().getRecord().getState(bucket) == BucketRecord.State.ACTIVE;
     }
 
+    /** The outage of one log bucket otherwise stops nothing, so its own warning does not explain this wait. */
+    private void warnOfUnreachableMembers() {
+        for (int bucket : sealBuckets) {
+            if (!isEndWitnessed && isActive(bucket) && !store.buckets().isReachable(bucket)) {
+                LOG.warn(
+                        "The takeover of container {} waits for the unreachable log bucket {}: the last commits were"
+                                + " confirmed only by buckets {}, and ZooKeeper cannot confirm the end of the log."
+                                + " If that bucket is lost, run 'epochstore bucket replace {} URI'",
+                        store.containerId(),
+                        bucket,
+                        sealBuckets,
+                        bucket);
+            }
+        }
+    }
+
     private synchronized void omitMember() {
         List<Integer> allBuckets = firstVersion.placement().logBuckets();
         if (!isEndWitnessed && !sealBuckets.equals(allBuckets)) {
-            LOG.warn(
-                    "The last commits of container {} are only in log buckets {}, of which one is down, and ZooKeeper"
-                            + " cannot confirm the end of the log. The takeover takes that end from the other bucket",
-                    store.containerId(),
-                    sealBuckets);
             unconfirmedMembers = sealBuckets;
         }
         sealBuckets = allBuckets;

@@ -14,6 +14,9 @@ import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.ObjectArchive;
+import io.epochstore.core.format.journal.JournalEdit;
+import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.simulation.SimulatedBuckets;
@@ -74,6 +77,23 @@ class ProtectionFixtureTest {
         second.close();
         cluster.clearFaults();
         buckets.loseBucket(4);
+
+        // Earlier owners of this format reduced the write set in such an outage.
+        cluster.sleepMillis(1000);
+        cluster.await(new JournalWriter(openStore(cluster), cluster.environment, readJournal(cluster))
+                .submit(List.of(new JournalEdit.SetWriteSet(List.of(1, 2)))));
+    }
+
+    private static ContainerStore openStore(TestCluster cluster) {
+        return new ContainerStore(
+                cluster.store.getBackingStore(), TestCluster.CLUSTER.clusterId(), TestCluster.CONTAINER_ID);
+    }
+
+    private static JournalState readJournal(TestCluster cluster) {
+        return new Takeover(openStore(cluster), cluster.environment)
+                .recoverReadOnly(TakeoverHint.NONE)
+                .orElseThrow()
+                .journal();
     }
 
     private static void changeSegments(TestCluster cluster, Container container, String prefix) {
@@ -97,14 +117,7 @@ class ProtectionFixtureTest {
     }
 
     private static void assertContent(TestCluster cluster) {
-        var store = new ContainerStore(
-                cluster.store.getBackingStore(), TestCluster.CLUSTER.clusterId(), TestCluster.CONTAINER_ID);
-        assertThat(new Takeover(store, cluster.environment)
-                        .recoverReadOnly(TakeoverHint.NONE)
-                        .orElseThrow()
-                        .journal()
-                        .listWriteSet())
-                .containsExactly(1, 2);
+        assertThat(readJournal(cluster).listWriteSet()).containsExactly(1, 2);
         Container container = cluster.openContainer("new");
         long heldId = cluster.await(container.getSegmentInfo("trucks/1")).segmentId();
         assertThat(cluster.readText(container, heldId, 0, Long.MAX_VALUE)).isEqualTo("x".repeat(14));

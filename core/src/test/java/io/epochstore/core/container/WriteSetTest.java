@@ -8,17 +8,16 @@ import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.ContainerStore;
-import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.witness.SimulatedWitness;
-import io.epochstore.repair.fsck.Problem;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,9 +26,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The log buckets are 1 to 3, and each scenario starts with an outage of bucket 3. */
+/** Commits in two of the log buckets 1 to 3, and the write sets of earlier versions. Each scenario starts with an outage of bucket 3. */
 class WriteSetTest {
-    private static final List<Integer> FULL_SET = List.of(1, 2, 3);
+    private static final int NO_BUCKET = 9;
 
     private static final class Fixture {
         final TestCluster cluster;
@@ -58,7 +57,6 @@ class WriteSetTest {
             return request.key().contains("/journal/") ? journalFault : new StoreFault.None();
         }
 
-        /** No bucket has the index 4. */
         void setDownBucket(int bucket) {
             downBucket = bucket;
             buckets.loseBucket(bucket);
@@ -74,18 +72,32 @@ class WriteSetTest {
             }
         }
 
-        /** Returns with a last slot that the journal does not record. */
+        /** Stops the owner, and leaves what an earlier version did: a write set of two, and two last slots that no record covers. */
         void reduceWriteSet() {
-            appendSequentially(14);
+            appendSequentially(3);
+            setDownBucket(NO_BUCKET);
+            appendSequentially(11);
+            owner.close();
+            cluster.sleepMillis(1000);
+            long firstOffset = getLogEnd() - 2;
+            cluster.await(new JournalWriter(openStore(), cluster.environment, readJournal())
+                    .submit(List.of(
+                            new JournalEdit.CommitLog(firstOffset), new JournalEdit.SetWriteSet(List.of(1, 2)))));
+            cluster.getObjects().remove("c3/E1/log/O" + firstOffset + ".b3");
+            cluster.getObjects().remove("c3/E1/log/O" + (firstOffset + 1) + ".b3");
+            setDownBucket(3);
             assertThat(readJournal().listWriteSet()).containsExactly(1, 2);
             assertThat(readJournal().committedLogOffset()).isLessThan(getLogEnd());
         }
 
+        private ContainerStore openStore() {
+            return new ContainerStore(
+                    cluster.store.getBackingStore(), TestCluster.CLUSTER.clusterId(), TestCluster.CONTAINER_ID);
+        }
+
         /** Takes no simulated time. */
         JournalState readJournal() {
-            var store = new ContainerStore(
-                    cluster.store.getBackingStore(), TestCluster.CLUSTER.clusterId(), TestCluster.CONTAINER_ID);
-            return new Takeover(store, cluster.environment)
+            return new Takeover(openStore(), cluster.environment)
                     .recoverReadOnly(TakeoverHint.NONE)
                     .orElseThrow()
                     .journal();
@@ -113,18 +125,17 @@ class WriteSetTest {
         /** Stops the owner, and ends the outage. Bucket 1 counts as reachable, but answers only after {@code release}. */
         Container startTakeoverWithLateBucket1(CompletableFuture<Void> release) {
             owner.close();
-            setDownBucket(4);
+            setDownBucket(NO_BUCKET);
             cluster.injectFault(request -> request.key().endsWith(".b1"), new StoreFault.Hold(release));
             Container next = cluster.createContainer("next", TestCluster.CONTAINER_ID);
             var _ = next.open(TakeoverHint.NONE);
             return next;
         }
 
-        /** Bucket 1 answers before it counts as unreachable. */
         void assertTakeoverWaitsForLateBucket1() {
             var release = new CompletableFuture<Void>();
             Container next = startTakeoverWithLateBucket1(release);
-            cluster.sleepMillis(1900);
+            cluster.sleepMillis(15_000);
             assertThat(next.getStatus().state()).isNotEqualTo(ContainerStatus.State.SERVING);
             release.complete(null);
             cluster.sleepMillis(30_000);
@@ -134,7 +145,7 @@ class WriteSetTest {
         void assertTakeoverWaitsForBucket1() {
             Container next = startTakeoverWithoutBucket1();
             assertThat(next.getStatus().state()).isNotEqualTo(ContainerStatus.State.SERVING);
-            setDownBucket(4);
+            setDownBucket(NO_BUCKET);
             cluster.sleepMillis(30_000);
             assertHasAllAppends(next);
         }
@@ -149,66 +160,44 @@ class WriteSetTest {
     }
 
     @Test
-    void commitsInAReducedSetNeedNoJournalRecord() {
+    void twoCopiesCommitNothingWithoutAJournalRecord() {
         runWithOutage(fixture -> {
-            fixture.reduceWriteSet();
-            fixture.journalFault = new StoreFault.Hold(new CompletableFuture<>());
+            fixture.appendSequentially(30);
+            var release = new CompletableFuture<Void>();
+            fixture.journalFault = new StoreFault.Hold(release);
 
-            fixture.appendSequentially(5);
+            CompletableFuture<Long> append = fixture.startAppend();
+            fixture.cluster.sleepMillis(2000);
+
+            assertThat(append).isNotDone();
+            release.complete(null);
+            fixture.cluster.await(append);
+            assertThat(fixture.readJournal().listWriteSet()).containsExactly(1, 2, 3);
         });
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void fullSetReturnsWithTheBucketOrWhenTheLogIsIdle(boolean bucketReturns) {
+    void lostZoneAndEmptyWitnessLoseNothing(boolean otherBucketLosesTheLastSlot) {
         runWithOutage(fixture -> {
-            fixture.reduceWriteSet();
+            fixture.appendSequentially(14);
+            fixture.cluster.useWitness();
 
-            if (bucketReturns) {
-                fixture.setDownBucket(4);
-                fixture.appendSequentially(80);
+            if (otherBucketLosesTheLastSlot) {
+                fixture.loseLastSlotInBucket2();
+                fixture.assertTakeoverWaitsForBucket1();
             } else {
-                fixture.cluster.sleepMillis(2000);
+                Container next = fixture.startTakeoverWithoutBucket1();
+                assertThat(next.getStatus().state()).isEqualTo(ContainerStatus.State.SERVING);
+                fixture.assertHasAllAppends(next);
             }
-
-            assertThat(fixture.readJournal().listWriteSet()).isEqualTo(FULL_SET);
         });
     }
 
     @Test
-    void commitsContinueWhenTheOutageMovesToAMember() {
+    void takeoverNeedsNoMemberThatIsDownWhileTheWitnessHasTheEnd() {
         runWithOutage(fixture -> {
             fixture.reduceWriteSet();
-
-            fixture.setDownBucket(1);
-            fixture.appendSequentially(60);
-
-            assertThat(fixture.readJournal().listWriteSet()).containsExactly(2, 3);
-        });
-    }
-
-    @Test
-    void snapshotKeepsTheWriteSet() {
-        runWithOutage(fixture -> {
-            fixture.reduceWriteSet();
-
-            for (long offset = 0; offset == 0 || offset % Format.SNAPSHOT_INTERVAL != 0; ) {
-                fixture.appendSequentially(1);
-                offset = fixture.owner.getStatus().hint().journalOffset() - 1;
-            }
-
-            assertThat(fixture.readJournal().listWriteSet()).containsExactly(1, 2);
-        });
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void takeoverNeedsNoMemberThatIsDown(boolean witnessIsEmptied) {
-        runWithOutage(fixture -> {
-            fixture.reduceWriteSet();
-            if (witnessIsEmptied) {
-                fixture.cluster.useWitness();
-            }
 
             Container next = fixture.startTakeoverWithoutBucket1();
 
@@ -217,11 +206,15 @@ class WriteSetTest {
         });
     }
 
-    @Test
-    void takeoverWaitsForTheMemberThatHasTheLastCopy() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takeoverWaitsForTheMemberThatHasTheLastCopy(boolean witnessIsEmptied) {
         runWithOutage(fixture -> {
             fixture.reduceWriteSet();
             fixture.loseLastSlotInBucket2();
+            if (witnessIsEmptied) {
+                fixture.cluster.useWitness();
+            }
 
             fixture.assertTakeoverWaitsForBucket1();
         });
@@ -234,8 +227,9 @@ class WriteSetTest {
             fixture.owner.close();
             fixture.cluster.useWitness();
             fixture.setDownBucket(1);
+            fixture.buckets.beginReplacement(1);
             Container next = fixture.cluster.createContainer("next", TestCluster.CONTAINER_ID);
-            fixture.cluster.sleepMillis(9000);
+            fixture.cluster.sleepMillis(11_000);
             // Only the loss of a slot that the journal does not record can pass for the end of the log.
             fixture.loseLastSlotInBucket2();
             fixture.buckets.setLossyBucket(2);
@@ -245,7 +239,7 @@ class WriteSetTest {
             fixture.cluster.sleepMillis(15_000);
 
             assertThat(fixture.cluster.getObjects()).doesNotContainKey("c3/epoch/E2");
-            fixture.setDownBucket(4);
+            fixture.setDownBucket(NO_BUCKET);
             fixture.cluster.sleepMillis(30_000);
             fixture.assertHasAllAppends(next);
         });
@@ -263,33 +257,9 @@ class WriteSetTest {
             fixture.cluster.sleepMillis(60_000);
 
             assertThat(requestCount).hasValueLessThan(60 * 30);
-            fixture.setDownBucket(4);
+            fixture.setDownBucket(NO_BUCKET);
             fixture.cluster.sleepMillis(5000);
             assertThat(next.getStatus().state()).isEqualTo(ContainerStatus.State.SERVING);
-        });
-    }
-
-    @Test
-    void returningMemberKeepsAndExposesTheSlotsThatATakeoverHasMissed() {
-        runWithOutage(fixture -> {
-            fixture.reduceWriteSet();
-            fixture.loseLastSlotInBucket2();
-            fixture.appendSequentially(1);
-            fixture.loseLastSlotInBucket2();
-            long logEnd = fixture.getLogEnd();
-            fixture.cluster.useWitness();
-            Container next = fixture.startTakeoverWithoutBucket1();
-
-            fixture.setDownBucket(4);
-            fixture.cluster.sleepMillis(30_000);
-            fixture.cluster.await(next.collectNow());
-
-            String lostSlot = "c3/E1/log/O" + (logEnd - 2);
-            assertThat(fixture.cluster.getObjects())
-                    .containsKeys(lostSlot + ".b1", "c3/E1/log/O" + (logEnd - 1) + ".b1");
-            assertThat(fixture.cluster.runFsck().problems())
-                    .anyMatch(problem -> problem.type() == Problem.Type.MISSING
-                            && problem.subject().startsWith(lostSlot));
         });
     }
 
@@ -298,7 +268,7 @@ class WriteSetTest {
         runWithOutage(fixture -> {
             fixture.reduceWriteSet();
             fixture.owner.close();
-            fixture.setDownBucket(4);
+            fixture.setDownBucket(NO_BUCKET);
             var release = new CompletableFuture<Void>();
             fixture.cluster.injectFault(
                     request -> request.operation() == StoreRequest.Operation.CREATE
@@ -343,7 +313,7 @@ class WriteSetTest {
     }
 
     @Test
-    void takeoverWaitsForALateMemberAfterTheWitnessHasLostJournalRecords() {
+    void takeoverWaitsForAMemberAfterTheWitnessHasLostJournalRecords() {
         runWithOutage(fixture -> {
             fixture.cluster.sleepMillis(1000);
             var backup = fixture.witness.takeSnapshot();
@@ -351,57 +321,7 @@ class WriteSetTest {
             fixture.loseLastSlotInBucket2();
             fixture.cluster.useWitness().restoreSnapshot(backup);
 
-            fixture.assertTakeoverWaitsForLateBucket1();
-        });
-    }
-
-    @Test
-    void recordThatRestoresTheFullSetCoversTheEarlierSlots() {
-        runWithOutage(fixture -> {
-            fixture.reduceWriteSet();
-            fixture.cluster.sleepMillis(2000);
-            assertThat(fixture.readJournal().listWriteSet()).isEqualTo(FULL_SET);
-            fixture.loseLastSlotInBucket2();
-            fixture.cluster.useWitness();
-
             fixture.assertTakeoverWaitsForBucket1();
-        });
-    }
-
-    @Test
-    void slotThatTheWitnessLacksIsRecordedInTheJournal() {
-        runWithOutage(fixture -> {
-            fixture.reduceWriteSet();
-            var backup = fixture.witness.takeSnapshot();
-            fixture.witness.setCondition(SimulatedWitness.Condition.REFUSING);
-            fixture.appendSequentially(1);
-            fixture.loseLastSlotInBucket2();
-            fixture.cluster.useWitness().restoreSnapshot(backup);
-
-            fixture.assertTakeoverWaitsForBucket1();
-        });
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void twoCopiesCommitNothingWhileARecordChangesTheSet(boolean restoresFullSet) {
-        runWithOutage(fixture -> {
-            var release = new CompletableFuture<Void>();
-            if (restoresFullSet) {
-                fixture.reduceWriteSet();
-            }
-            fixture.journalFault = new StoreFault.HoldResponse(release);
-            fixture.cluster.sleepMillis(2000);
-
-            List<CompletableFuture<Long>> appends = new ArrayList<>();
-            for (int index = 0; index < 10; index++) {
-                appends.add(fixture.startAppend());
-                fixture.cluster.sleepMillis(150);
-            }
-
-            assertThat(appends).noneMatch(CompletableFuture::isDone);
-            release.complete(null);
-            appends.forEach(fixture.cluster::await);
         });
     }
 }

@@ -1,18 +1,9 @@
 package io.epochstore.core.simulation;
 
-import io.epochstore.core.format.journal.JournalEdit;
-import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.layout.ChunkKey;
-import io.epochstore.core.format.layout.ContainerStore;
-import io.epochstore.core.format.layout.EpochKey;
-import io.epochstore.core.format.layout.JournalKey;
 import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.core.format.layout.Slot;
 import io.epochstore.simulator.RandomChoices;
-import io.epochstore.simulator.StoreRequest;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
 
 /**
@@ -27,7 +18,6 @@ final class LogLossFaults {
     private final SimulatedCluster cluster;
     private final RandomChoices choices;
     private final int stepsPerLoss;
-    private final Map<EpochKey, Long> recordedOffsets = new HashMap<>();
     private OptionalInt lossyBucket = OptionalInt.empty();
 
     /** If the store also hides the journal's seal, no response tells a fenced owner of the takeover. */
@@ -39,25 +29,6 @@ final class LogLossFaults {
         cluster = run.cluster();
         choices = run.choices();
         stepsPerLoss = choices.drawMagnitude(1, 20);
-        run.store().addObserver(this::observeRequest);
-    }
-
-    private void observeRequest(StoreRequest request) {
-        if (request.operation() != StoreRequest.Operation.CREATE
-                || !(ChunkKey.parse(request.key()).orElse(null) instanceof JournalKey key)) {
-            return;
-        }
-        var store = new ContainerStore(run.store().getBackingStore(), SimulatedCluster.CLUSTER_ID, key.containerId());
-        if (JournalRecord.readSlot(store, key) instanceof Slot.Written<JournalRecord> slot) {
-            long offset = switch (slot.content()) {
-                case JournalRecord.Snapshot snapshot -> snapshot.state().committedLogOffset();
-                case JournalRecord.Delta delta ->
-                    delta.edits().stream()
-                            .mapToLong(edit -> edit instanceof JournalEdit.CommitLog(long endOffset) ? endOffset : 0)
-                            .reduce(0, Math::max);
-            };
-            recordedOffsets.merge(new EpochKey(key.containerId(), key.epoch()), offset, Math::max);
-        }
     }
 
     void runStep() {
@@ -85,25 +56,8 @@ final class LogLossFaults {
         }
     }
 
-    /**
-     * Returns whether {@code copy} may belong to a commit in a write set of two, of which only a witness that loses data knows.
-     * Any other bucket may be down at the takeover, and that combination is outside the fault model.
-     */
-    private boolean dependsOnUnreliableWitness(LogKey copy) {
-        Map<String, byte[]> objects = run.store().getBackingStore().getObjects();
-        return cluster.getWitnessFaults().losesData()
-                && copy.epoch() >= cluster.getLatestEpoch(copy.containerId())
-                && copy.offset() >= recordedOffsets.getOrDefault(new EpochKey(copy.containerId(), copy.epoch()), 0L)
-                && !cluster.getLostObjects().isLogSeal(copy)
-                && cluster.findFirstVersion(copy.containerId(), copy.epoch())
-                        .filter(epoch -> epoch.listLogCopies(copy.offset()).stream()
-                                .allMatch(other -> objects.containsKey(other.format())
-                                        && !cluster.getLostObjects().isLogSeal(other)))
-                        .isEmpty();
-    }
-
     private boolean isLossTolerated(LogKey copy) {
-        return (lossyBucket.equals(OptionalInt.of(copy.bucket())) && !dependsOnUnreliableWitness(copy))
+        return lossyBucket.equals(OptionalInt.of(copy.bucket()))
                 || (losesSingleSeals
                         && cluster.getLostObjects().isLogSeal(copy)
                         && cluster.findFirstVersion(copy.containerId(), copy.epoch())

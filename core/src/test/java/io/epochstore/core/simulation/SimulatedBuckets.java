@@ -229,6 +229,11 @@ public final class SimulatedBuckets {
                 BucketRouter.of(openFormatBuckets(noObjects, operator), operator.scheduler()), cluster.clusterId());
     }
 
+    /** Replaces the log bucket {@code index}, which then is retiring. */
+    public void beginReplacement(int index) {
+        addBuckets(Role.LOG, 1, List.of(index));
+    }
+
     /** Replaces the lost log bucket, and retires it without waiting for the containers. */
     public void replaceLostBucket() {
         replaceLostBuckets(List.of(lostBucket));

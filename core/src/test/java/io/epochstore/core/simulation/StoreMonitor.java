@@ -8,7 +8,6 @@ import com.google.common.collect.SetMultimap;
 import io.epochstore.core.format.chunk.ChunkReader;
 import io.epochstore.core.format.chunk.ZstdEncoding;
 import io.epochstore.core.format.journal.GarbageRange;
-import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalRecord;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.LogRange;
@@ -131,7 +130,6 @@ final class StoreMonitor {
                         && !encoding.seekPoints().isEmpty(),
                 RarePath.COMPRESSED_CHUNK_WITH_SEEK_POINTS);
         boolean seal = isSeal(key);
-        history.countIf(!seal && key instanceof JournalKey slot && reducesWriteSet(slot), RarePath.WRITE_SET_REDUCED);
         if (key instanceof FenceKey fence) {
             fenceCreationNanos.putIfAbsent(fence, clock.nanoTime());
             permanentKeys.add(key);
@@ -172,14 +170,6 @@ final class StoreMonitor {
         Duration lease = leaseDurations.getOrDefault(new EpochKey(seal.containerId(), seal.epoch()), Duration.ZERO);
         history.countIf(lease.isPositive(), RarePath.LOG_SEALED_AFTER_LEASE);
         return clock.nanoTime() - requireNonNull(fenceCreationNanos.get(FenceKey.ofLog(seal))) >= lease.toNanos();
-    }
-
-    private boolean reducesWriteSet(JournalKey slot) {
-        return JournalRecord.readSlot(openStore(slot), slot) instanceof Slot.Written<JournalRecord> written
-                && written.content() instanceof JournalRecord.Delta delta
-                && delta.edits().stream()
-                        .anyMatch(edit ->
-                                edit instanceof JournalEdit.SetWriteSet(List<Integer> buckets) && buckets.size() == 2);
     }
 
     private void observeDeletion(StoreRequest request) {

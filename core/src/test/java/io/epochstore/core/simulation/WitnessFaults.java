@@ -38,10 +38,6 @@ final class WitnessFaults {
         return reliable;
     }
 
-    boolean losesData() {
-        return present && !reliable;
-    }
-
     void runStep(History history) {
         if (!present || reliable || !choices.drawOneIn(STEPS_PER_FAULT)) {
             return;

@@ -55,7 +55,7 @@ public sealed interface JournalEdit {
     /** States that a majority of the log buckets have stored each slot of this epoch below {@code offset}. */
     record CommitLog(long offset) implements JournalEdit {}
 
-    /** Sets {@link JournalState#listWriteSet}. The same record has a {@link CommitLog} for all acknowledged slots. */
+    /** Sets {@link JournalState#listWriteSet}. Only earlier versions wrote it. The same record has a {@link CommitLog} for all acknowledged slots. */
     record SetWriteSet(List<Integer> buckets) implements JournalEdit {
         public SetWriteSet {
             buckets = List.copyOf(buckets);

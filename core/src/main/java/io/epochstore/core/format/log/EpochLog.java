@@ -18,7 +18,6 @@ import io.epochstore.runtime.SerialExecutor;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * slots, and the journal's log start trims them.
  *
  * <p>A bucket may lose a copy or a seal unnoticed, so two majorities need not share a bucket that still has either. A chunk
- * therefore needs a copy in each bucket of the {@link WriteSet}, or else a majority and a journal record with the committed
+ * therefore needs a copy in each bucket, or else a majority and a journal record with the committed
  * offset. Every chunk then waits for {@link Source#witnessSlots}.
  */
 public final class EpochLog implements AutoCloseable {
@@ -112,7 +111,7 @@ public final class EpochLog implements AutoCloseable {
         final LogKey key;
         final CancellableStore requests;
         final Set<Integer> refusingBuckets = new HashSet<>();
-        final List<Cancellable> timers = new ArrayList<>(0);
+        Cancellable lastCopyTimer = () -> {};
 
         // Bit masks of indexes in the log's buckets: successful PUTs, the stored copies among them, and those that
         // depend on a lease.
@@ -124,9 +123,6 @@ public final class EpochLog implements AutoCloseable {
         long leaseSession;
 
         boolean needsConfirmation;
-
-        /** Whether its missing copies have counted against their buckets. */
-        boolean isLate;
 
         PendingChunk(LogChunk chunk, CancellableStore requests) {
             this.chunk = chunk;
@@ -146,7 +142,6 @@ public final class EpochLog implements AutoCloseable {
     private final Scheduler scheduler;
     private final SerialExecutor executor;
     private final Source source;
-    private final WriteSet writeSet;
 
     /** In the order of {@link #buckets}. */
     private final List<FenceLease> leases;
@@ -175,7 +170,6 @@ public final class EpochLog implements AutoCloseable {
     private long witnessingOffset;
     private long witnessedOffset;
 
-    private boolean reviewScheduled;
     private boolean appendRequested;
     private boolean pulling;
     private boolean stopping;
@@ -195,7 +189,6 @@ public final class EpochLog implements AutoCloseable {
         epoch = journal.epoch();
         buckets = journal.placement().logBuckets();
         majority = LogQuorum.computeMajority(buckets.size());
-        writeSet = new WriteSet(buckets, environment.clock(), source::getWitnessSession);
         renewalRequests = new CancellableStore(store, scheduler);
         leases = buckets.stream()
                 .map(bucket -> new FenceLease(
@@ -418,71 +411,26 @@ public final class EpochLog implements AutoCloseable {
         if (isFirstCopy) {
             confirmingBuckets[(int) (pending.key.offset() % confirmingBuckets.length)] = buckets.get(index);
         }
-        if (writeSet.isComplete(pending.storedMask)) {
-            pending.timers.forEach(Cancellable::cancel);
-        } else if (isFirstCopy) {
-            pending.timers.add(executor.schedule(WriteSet.LATE_COPY_DELAY, () -> recordLateCopies(pending)));
-        } else {
+        if (isComplete(pending)) {
+            pending.lastCopyTimer.cancel();
+        } else if (!isFirstCopy) {
             awaitLastCopy(pending);
         }
     }
 
     private void awaitLastCopy(PendingChunk pending) {
-        int bucket = buckets.get(Integer.numberOfTrailingZeros(~pending.storedMask));
-        // If the write set is satisfied, this takes effect only if it changes, or its session ends, before the commit.
-        pending.needsConfirmation =
-                writeSet.isSatisfiedBy(pending.storedMask) || !store.buckets().isHealthy(bucket);
-        // A bucket counts as slow for long after it has recovered, so only an outage spares the measurement.
-        if (store.buckets().isReachable(bucket)) {
-            pending.timers.add(executor.schedule(LAST_COPY_TIMEOUT, () -> onLastCopyTimeout(pending)));
-        } else {
-            recordLateCopies(pending);
-        }
-    }
-
-    /** On S3 Standard, a fifth of the last copies exceed that timeout. */
-    private void onLastCopyTimeout(PendingChunk pending) {
-        pending.needsConfirmation = true;
-        if (FenceLease.isLogFast(store.buckets())) {
-            recordLateCopies(pending);
-            // If the next slot lacks the same copy, the record that confirms this one can already exclude the bucket.
-            window.stream()
-                    .filter(next ->
-                            next.key.offset() == pending.key.offset() + 1 && next.storedMask == pending.storedMask)
-                    .findFirst()
-                    .ifPresent(this::recordLateCopies);
-        }
-        commitStoredChunks();
-    }
-
-    private void recordLateCopies(PendingChunk pending) {
-        if (!pending.isLate) {
-            pending.isLate = true;
-            streamIndexes(~pending.storedMask).forEach(writeSet::recordLateCopy);
-            reviewWriteSet();
-        }
-    }
-
-    /** The record states the committed offset, so that a contender needs only the latest write set. */
-    private void reviewWriteSet() {
-        if (closed) {
-            return;
-        }
-        if (writeSet.proposeChange()) {
-            confirmSlots(
-                    findFirstUnstoredOffset(),
-                    List.of(new JournalEdit.SetWriteSet(writeSet.listProposedBuckets())),
-                    () -> {
-                        writeSet.commitChange();
-                        reviewWriteSet();
-                    });
-        } else if (writeSet.isReduced() && !reviewScheduled) {
-            reviewScheduled = true;
-            executor.schedule(WriteSet.LATE_COPY_DELAY, () -> {
-                reviewScheduled = false;
-                reviewWriteSet();
+        if (store.buckets().isHealthy(buckets.get(Integer.numberOfTrailingZeros(~pending.storedMask)))) {
+            pending.lastCopyTimer = executor.schedule(LAST_COPY_TIMEOUT, () -> {
+                pending.needsConfirmation = true;
+                commitStoredChunks();
             });
+        } else {
+            pending.needsConfirmation = true;
         }
+    }
+
+    private boolean isComplete(PendingChunk pending) {
+        return Integer.bitCount(pending.storedMask) == buckets.size();
     }
 
     /** One seal or fence is enough to stop, and one refusal is retried: the slot could otherwise wait for a bucket that is down. */
@@ -520,8 +468,7 @@ public final class EpochLog implements AutoCloseable {
     private boolean isConfirmed(PendingChunk pending) {
         long offset = pending.key.offset();
         return offset < confirmedOffset
-                || (writeSet.isSatisfiedBy(pending.storedMask)
-                        && (buckets.size() > 1 || offset < confirmedOffset + Format.LOG_WINDOW));
+                || (isComplete(pending) && (buckets.size() > 1 || offset < confirmedOffset + Format.LOG_WINDOW));
     }
 
     private void commitStoredChunks() {
@@ -533,7 +480,7 @@ public final class EpochLog implements AutoCloseable {
         while (!window.isEmpty() && committedOffset < witnessedOffset && isConfirmed(window.getFirst())) {
             PendingChunk pending = window.removeFirst();
             committedOffset++;
-            if (!writeSet.isComplete(pending.storedMask)) {
+            if (!isComplete(pending)) {
                 incomplete.addLast(pending);
                 if (incomplete.size() == 1) {
                     scheduleAbandonment();
@@ -541,7 +488,7 @@ public final class EpochLog implements AutoCloseable {
             }
             source.onCommitted(pending.chunk);
             if (committedOffset % RECORD_INTERVAL == 0 && committedOffset > confirmingOffset && !closed) {
-                confirmSlots(committedOffset, List.of(), () -> {});
+                confirmSlots(committedOffset);
             }
         }
         requestConfirmationIfDue();
@@ -589,7 +536,7 @@ public final class EpochLog implements AutoCloseable {
     private void requestConfirmationIfDue() {
         long storedOffset = findFirstUnstoredOffset();
         if (findFirstOffsetWithout(pending -> !needsJournalRecord(pending)) < storedOffset) {
-            confirmSlots(storedOffset, List.of(), () -> {});
+            confirmSlots(storedOffset);
         }
     }
 
@@ -599,15 +546,12 @@ public final class EpochLog implements AutoCloseable {
                 && !isConfirmed(pending);
     }
 
-    /** Commits a journal record with {@code otherEdits}, after which no contender ends the log below {@code endOffset}. */
-    private void confirmSlots(long endOffset, List<JournalEdit> otherEdits, Runnable onCommitted) {
-        List<JournalEdit> edits = new ArrayList<>(otherEdits);
-        edits.addFirst(new JournalEdit.CommitLog(endOffset));
+    /** Commits a journal record after which no contender ends the log below {@code endOffset}. */
+    private void confirmSlots(long endOffset) {
         confirmingOffset = Math.max(confirmingOffset, endOffset);
-        commitAfter(source.commitInJournal(edits), () -> {
-            confirmedOffset = Math.max(confirmedOffset, endOffset);
-            onCommitted.run();
-        });
+        commitAfter(
+                source.commitInJournal(List.of(new JournalEdit.CommitLog(endOffset))),
+                () -> confirmedOffset = Math.max(confirmedOffset, endOffset));
     }
 
     private void scheduleAbandonment() {

@@ -116,20 +116,16 @@ public record LogQuorum(
         return askMajority(copies, (bucket, copy) -> sealCopy(bucket, copy, seal, fences));
     }
 
-    /** Like {@link #createFence}, in both {@code members} of a write set. Returns false if one is down, or refuses. */
-    public boolean tryCreateFenceInMembers(List<LogKey> members, Fences fences, boolean mayOmitLateMember) {
-        try {
-            return askMembers(members, (bucket, copy) -> ensureFenced(bucket, copy, fences), mayOmitLateMember)
-                    .isPresent();
-        } catch (ObjectStoreException refusal) {
-            return false;
-        }
+    /** Like {@link #createFence}, in both {@code members} of a write set. Returns false if {@link #askMembers} omits one. */
+    public boolean tryCreateFenceInMembers(List<LogKey> members, Fences fences, boolean mayOmitMember) {
+        return askMembers(members, (bucket, copy) -> ensureFenced(bucket, copy, fences), mayOmitMember)
+                .isPresent();
     }
 
-    /** Like {@link #sealSlot}, in both {@code members} of a write set. Returns empty if one is down. */
+    /** Like {@link #sealSlot}, in both {@code members} of a write set. Returns empty if {@link #askMembers} omits one. */
     public Optional<Observation> trySealSlotInMembers(
-            List<LogKey> members, byte[] seal, Fences fences, boolean mayOmitLateMember) {
-        return askMembers(members, (bucket, copy) -> sealCopy(bucket, copy, seal, fences), mayOmitLateMember);
+            List<LogKey> members, byte[] seal, Fences fences, boolean mayOmitMember) {
+        return askMembers(members, (bucket, copy) -> sealCopy(bucket, copy, seal, fences), mayOmitMember);
     }
 
     private Slot<StoredLogHeader> sealCopy(ContainerStore bucket, LogKey copy, byte[] seal, Fences fences) {
@@ -305,26 +301,33 @@ public record LogQuorum(
     }
 
     /**
-     * Waits for both {@code members}, and returns empty if one is unreachable.
+     * Waits for both {@code members}.
      *
-     * @param mayOmitLateMember whether the same applies to one that is late or fails, since a bucket is unreachable only after seconds
+     * @param mayOmitMember whether to return empty if one is unreachable, is late or fails. Otherwise the copy in an unreachable
+     *     bucket is reported as missing, so that the caller decides again
      */
     private Optional<Observation> askMembers(
             List<LogKey> members,
             BiFunction<ContainerStore, LogKey, Slot<StoredLogHeader>> operation,
-            boolean mayOmitLateMember) {
+            boolean mayOmitMember) {
         try (var requests = prepareRequests(members, operation, _ -> {})) {
             requests.startAllCopies();
             for (int waitCount = 0; !requests.getRunningCopies().isEmpty(); waitCount++) {
-                if ((mayOmitLateMember && waitCount == LATE_MEMBER_WAIT_COUNT)
-                        || !requests.getRunningCopies().stream()
-                                .allMatch(copy -> store.buckets().isReachable(copy.bucket()))) {
+                Optional<LogKey> unreachable = requests.getRunningCopies().stream()
+                        .filter(copy -> !store.buckets().isReachable(copy.bucket()))
+                        .findFirst();
+                if (mayOmitMember && (waitCount == LATE_MEMBER_WAIT_COUNT || unreachable.isPresent())) {
                     return Optional.empty();
+                }
+                if (unreachable.isPresent()) {
+                    throw CorruptObjectException.forMissingObject(
+                            unreachable.get(),
+                            "its bucket is unreachable, and is one of the two in the log's write set");
                 }
                 requests.awaitOutcome(HEDGE_DELAY);
             }
             if (!requests.getFailures().isEmpty()) {
-                if (mayOmitLateMember) {
+                if (mayOmitMember) {
                     return Optional.empty();
                 }
                 throw requests.getFailures().getFirst();
