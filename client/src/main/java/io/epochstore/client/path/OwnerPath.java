@@ -16,6 +16,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -191,12 +192,13 @@ public final class OwnerPath {
         if (peers.isEmpty()) {
             return;
         }
-        String peer = peers.get(Math.floorMod(peerIndex++, peers.size()));
-        var candidate = new CallTarget(new Connection(peer, Connection.SHARED_INDEX), nodeId);
+        List<CallTarget> relays = new ArrayList<>();
+        peers.forEach(peer -> relays.add(new CallTarget(new Connection(peer, Connection.SHARED_INDEX), nodeId)));
+        Collections.rotate(relays, -Math.floorMod(peerIndex++, peers.size()));
         double bytesPerSecond = monitors.values().stream()
                 .mapToDouble(ConnectionMonitor::getBytesPerSecond)
                 .sum();
-        comparison.comparePaths(CallTarget.ofNode(address, Connection.PROBE_INDEX), candidate, bytesPerSecond, () -> {
+        comparison.comparePaths(CallTarget.ofNode(address, Connection.PROBE_INDEX), relays, bytesPerSecond, candidate -> {
             fasterRelayEndTick = tickCount + FASTER_RELAY_TICKS;
             usePath(candidate);
         });

@@ -5,6 +5,9 @@ import io.epochstore.client.call.CallTarget;
 import io.epochstore.protocol.ProtocolLimits;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Finds out whether a relay reaches an owner much sooner than the client does. A slow owner, or a slow link of the client itself,
@@ -37,7 +40,7 @@ final class PathComparison {
     }
 
     /** {@code bytesPerSecond} is the recent rate of acknowledgements on the {@code direct} path. */
-    void comparePaths(CallTarget direct, CallTarget relay, double bytesPerSecond, Runnable onRelayFaster) {
+    void comparePaths(CallTarget direct, List<CallTarget> relays, double bytesPerSecond, Consumer<CallTarget> onRelayFaster) {
         double transferBytes = tryStartLargeProbe() ? TIMEOUTS_PER_TRANSFER * bytesPerSecond : 0;
         int paddingBytes =
                 (int) Math.max(ProbeCall.PADDING_BYTES, Math.min(ProtocolLimits.MAX_PING_PADDING_BYTES, transferBytes));
@@ -47,18 +50,27 @@ final class PathComparison {
         probe = new ProbeCall(dispatcher, timeout);
         probe.sendPaddedPing(direct, paddingBytes, directCode -> {
             if (directCode == Status.Code.DEADLINE_EXCEEDED) {
-                probe = new ProbeCall(dispatcher, timeout.dividedBy(MIN_RELAY_SPEEDUP));
-                probe.sendPaddedPing(relay, paddingBytes, relayCode -> {
-                    if (relayCode == Status.Code.OK) {
-                        onRelayFaster.run();
-                    }
-                });
+                probeRelays(relays.iterator(), paddingBytes, timeout.dividedBy(MIN_RELAY_SPEEDUP), onRelayFaster);
             }
         });
     }
 
     void cancel() {
         probe.cancel();
+    }
+
+    /** A relay that cannot reach the owner says nothing about the path, so the next one is tried. One that is slow too does. */
+    private void probeRelays(
+            Iterator<CallTarget> relays, int paddingBytes, Duration timeout, Consumer<CallTarget> onRelayFaster) {
+        CallTarget relay = relays.next();
+        probe = new ProbeCall(dispatcher, timeout);
+        probe.sendPaddedPing(relay, paddingBytes, code -> {
+            if (code == Status.Code.OK) {
+                onRelayFaster.accept(relay);
+            } else if (code != Status.Code.DEADLINE_EXCEEDED && relays.hasNext()) {
+                probeRelays(relays, paddingBytes, timeout, onRelayFaster);
+            }
+        });
     }
 
     private boolean tryStartLargeProbe() {
