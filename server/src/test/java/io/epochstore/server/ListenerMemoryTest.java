@@ -99,6 +99,12 @@ class ListenerMemoryTest {
         }
 
         waitUntil("the budget is full", () -> listener.getChargedBytes("requests") > 128 << 20);
+        // A socket read in progress has a buffer of its own, so the node must first have read everything.
+        for (RawConnection connection : connections) {
+            connection.startCall(SegmentServiceGrpc.getPingMethod());
+            connection.sendLastRequest(new byte[0]);
+            connection.skipData(1);
+        }
         assertThat(listener.getAllocatedBytes()).isLessThan(REQUEST_BUDGET_BYTES);
         assertServesPing();
     }

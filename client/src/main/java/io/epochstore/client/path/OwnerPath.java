@@ -198,10 +198,11 @@ public final class OwnerPath {
         double bytesPerSecond = monitors.values().stream()
                 .mapToDouble(ConnectionMonitor::getBytesPerSecond)
                 .sum();
-        comparison.comparePaths(CallTarget.ofNode(address, Connection.PROBE_INDEX), relays, bytesPerSecond, candidate -> {
-            fasterRelayEndTick = tickCount + FASTER_RELAY_TICKS;
-            usePath(candidate);
-        });
+        comparison.comparePaths(
+                CallTarget.ofNode(address, Connection.PROBE_INDEX), relays, bytesPerSecond, candidate -> {
+                    fasterRelayEndTick = tickCount + FASTER_RELAY_TICKS;
+                    usePath(candidate);
+                });
     }
 
     private List<String> listResponsivePeers() {

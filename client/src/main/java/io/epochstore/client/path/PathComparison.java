@@ -40,7 +40,8 @@ final class PathComparison {
     }
 
     /** {@code bytesPerSecond} is the recent rate of acknowledgements on the {@code direct} path. */
-    void comparePaths(CallTarget direct, List<CallTarget> relays, double bytesPerSecond, Consumer<CallTarget> onRelayFaster) {
+    void comparePaths(
+            CallTarget direct, List<CallTarget> relays, double bytesPerSecond, Consumer<CallTarget> onRelayFaster) {
         double transferBytes = tryStartLargeProbe() ? TIMEOUTS_PER_TRANSFER * bytesPerSecond : 0;
         int paddingBytes =
                 (int) Math.max(ProbeCall.PADDING_BYTES, Math.min(ProtocolLimits.MAX_PING_PADDING_BYTES, transferBytes));
