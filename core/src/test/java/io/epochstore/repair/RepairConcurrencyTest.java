@@ -12,6 +12,7 @@ import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -164,6 +165,8 @@ class RepairConcurrencyTest {
             });
             RepairCluster.RepairProcess repair = cluster.startRepair();
             cluster.await(fenceSent);
+            // The journal is already fenced, so the commit must not need a record for a late third copy.
+            cluster.store.setLatencyModel(_ -> Duration.ofMillis(5));
             cluster.await(RepairCluster.startAppend(owner, writer.newAppend(generation, 1, "acknowledged")));
             if (collectsLog) {
                 cluster.await(owner.collectNow());
