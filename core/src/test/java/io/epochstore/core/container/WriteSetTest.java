@@ -12,6 +12,7 @@ import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.JournalWriter;
 import io.epochstore.core.format.layout.ContainerStore;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.simulation.SimulatedBuckets;
 import io.epochstore.core.witness.SimulatedWitness;
@@ -191,6 +192,20 @@ class WriteSetTest {
                 assertThat(next.getStatus().state()).isEqualTo(ContainerStatus.State.SERVING);
                 fixture.assertHasAllAppends(next);
             }
+        });
+    }
+
+    @Test
+    void snapshotKeepsTheWriteSet() {
+        runWithOutage(fixture -> {
+            fixture.reduceWriteSet();
+            var journal = new JournalWriter(fixture.openStore(), fixture.cluster.environment, fixture.readJournal());
+
+            for (int count = 0; count < Format.SNAPSHOT_INTERVAL; count++) {
+                fixture.cluster.await(journal.submit(List.of(new JournalEdit.CommitLog(fixture.getLogEnd() - 2))));
+            }
+
+            assertThat(fixture.readJournal().listWriteSet()).containsExactly(1, 2);
         });
     }
 
