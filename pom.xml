@@ -6,7 +6,7 @@
 
   <groupId>io.epochstore</groupId>
   <artifactId>epochstore-parent</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>Long-term storage for stream segments, as immutable chunks on an object store.</description>
 
@@ -32,6 +32,7 @@
     <module>cli</module>
     <module>testing/knownbug</module>
     <module>testing/simulator</module>
+    <module>testing/containers</module>
     <module>testing/harness</module>
     <module>testing/verifier</module>
     <module>testing/commands</module>
@@ -49,7 +50,7 @@
     <test.lifecycleTimeoutSeconds>180</test.lifecycleTimeoutSeconds>
     <test.methodTimeoutSeconds>300</test.methodTimeoutSeconds>
     <test.jvmTimeoutSeconds>1800</test.jvmTimeoutSeconds>
-    <!-- .ci/run tests these two modules beside the others. -->
+    <!-- .ci/run tests core, repair, testing/containers and server beside the others. -->
     <skipCoreAndServerTests>false</skipCoreAndServerTests>
   </properties>
 
@@ -126,6 +127,12 @@
         <groupId>io.epochstore</groupId>
         <artifactId>epochstore-repair</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstore</groupId>
+        <artifactId>epochstore-core</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
       </dependency>
       <dependency>
         <groupId>io.epochstore</groupId>

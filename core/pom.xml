@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.epochstore</groupId>
     <artifactId>epochstore-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
 
   <artifactId>epochstore-core</artifactId>
@@ -15,7 +15,7 @@
 
   <properties>
     <skipTests>${skipCoreAndServerTests}</skipTests>
-    <!-- Thousands of simulation seeds take tens of CPU-minutes. -->
+    <!-- Fuzzing and benchmarks with raised counts take tens of CPU-minutes. -->
     <test.methodTimeoutSeconds>3600</test.methodTimeoutSeconds>
     <test.jvmTimeoutSeconds>5400</test.jvmTimeoutSeconds>
   </properties>
@@ -75,16 +75,16 @@
   <build>
     <plugins>
       <plugin>
-        <artifactId>maven-compiler-plugin</artifactId>
+        <artifactId>maven-jar-plugin</artifactId>
         <executions>
+          <!-- The tests of repair and testing/containers use this module's fixtures. -->
           <execution>
-            <id>default-testCompile</id>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
             <configuration>
-              <!-- The tests check stores with fsck and repair. Maven forbids a dependency on that module, which depends on this one. -->
-              <compileSourceRoots>
-                <root>${project.build.testSourceDirectory}</root>
-                <root>${project.basedir}/../repair/src/main/java</root>
-              </compileSourceRoots>
+              <!-- Maven resolves their dependency even with -Dmaven.test.skip. -->
+              <skip>false</skip>
             </configuration>
           </execution>
         </executions>

@@ -1,7 +1,7 @@
-# After `mvn package`: docker build --file deploy/Dockerfile --tag epochstore:0.2.0 cli/target
+# After `mvn package`: docker build --file deploy/Dockerfile --tag epochstore:0.3.0 cli/target
 FROM eclipse-temurin:25-jre
 
-ARG VERSION=0.2.0
+ARG VERSION=0.3.0
 ADD epochstore-${VERSION}.tar.gz /opt/
 ENV PATH=/opt/epochstore-${VERSION}/bin:$PATH
 

@@ -59,7 +59,7 @@ spec:
                   app: epochstore-zookeeper
       containers:
         - name: zookeeper
-          image: epochstore:0.2.0
+          image: epochstore:0.3.0
           args:
             - zookeeper
             - --data-directory=/var/lib/zookeeper/data

@@ -84,7 +84,7 @@ spec:
               app: epochstore
       containers:
         - name: node
-          image: epochstore:0.2.0
+          image: epochstore:0.3.0
           args:
             - node
             - --config=/etc/epochstore/config/node.yaml

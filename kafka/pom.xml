@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.epochstore</groupId>
     <artifactId>epochstore-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>epochstore-kafka</artifactId>
   <description>The Kafka protocol of a node.</description>

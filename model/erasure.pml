@@ -7,6 +7,7 @@
 bit row[DEEPEST + 1], tombstone[DEEPEST + 1];
 bit in_pack = 1;                /* a pack that another segment keeps */
 bit orphan = 1;                 /* an object without a reference or a mark */
+bit log_orphan = 1;             /* the same in a log bucket, which an audit omits while it is unreachable */
 bit marked;                     /* such an object awaits the collector */
 bit pinned[2], pin_has_segment[2];
 bit started;
@@ -77,6 +78,13 @@ restart:
 #ifndef MUTANT_SCRUB_SKIPS_AUDIT
   atomic { marked = marked || orphan; orphan = 0 };
 #endif
+  if :: atomic { marked = marked || log_orphan; log_orphan = 0 } :: skip fi;
+#ifndef MUTANT_SCRUB_OMITS_LOG_BUCKET
+  if
+  :: atomic { marked = marked || log_orphan; log_orphan = 0 }
+  :: !restarted -> restarted = 1; goto restart    /* the bucket is unreachable, and the client repeats the scrub */
+  fi;
+#endif
   atomic { marked = marked && IS_KEPT };
-  assert(!IS_REFERENCED && !orphan && !marked)
+  assert(!IS_REFERENCED && !orphan && !log_orphan && !marked)
 }

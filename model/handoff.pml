@@ -1,5 +1,5 @@
 /* The old owner stops, and creates the next epoch's record without seals. The log has one bucket or three.
- * It may resume, but only before it has issued that create (ContainerLifecycle.abandonRenewal).
+ * It may resume, but only before it has issued that create (ContainerLifecycle, onJournalUnreachable).
  * An ordinary contender and the target's own ordinary takeover run concurrently. Any process may pause or stop at any
  * step, any response may be lost, an issued PUT may land at any time or never, and the RPC may be delivered repeatedly.
  * Each MUTANT_* and UNSAFE_* flag removes one rule of docs/takeover.md and must violate an assertion.

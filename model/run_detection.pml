@@ -19,6 +19,8 @@ init {
   do
   :: !is_journal -> recorded_offset = committed_offset
   :: is_journal && committed_offset % DISTANCE == 0 -> markers[committed_offset / DISTANCE] = 1
+  /* A record is written beside its marker, and commits after it. */
+  :: is_journal && committed_offset < SLOTS -> slots[committed_offset] = 1
   :: committed_offset < SLOTS &&
 #ifndef MUTANT_LOG_IGNORES_RECORDED_OFFSET
      (is_journal || committed_offset < recorded_offset + DISTANCE) &&

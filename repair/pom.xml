@@ -7,11 +7,18 @@
   <parent>
     <groupId>io.epochstore</groupId>
     <artifactId>epochstore-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
 
   <artifactId>epochstore-repair</artifactId>
-  <description>Checks and repairs a store. Nodes do not use it. Its tests are in core, whose own tests need it.</description>
+  <description>Checks and repairs a store. Nodes do not use it.</description>
+
+  <properties>
+    <skipTests>${skipCoreAndServerTests}</skipTests>
+    <!-- Thousands of simulation seeds take tens of CPU-minutes. -->
+    <test.methodTimeoutSeconds>3600</test.methodTimeoutSeconds>
+    <test.jvmTimeoutSeconds>5400</test.jvmTimeoutSeconds>
+  </properties>
 
   <dependencies>
     <dependency>
@@ -21,6 +28,22 @@
     <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-core</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-simulator</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstore</groupId>
+      <artifactId>epochstore-knownbug</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

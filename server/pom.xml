@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.epochstore</groupId>
     <artifactId>epochstore-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
 
   <artifactId>epochstore-server</artifactId>
@@ -43,7 +43,7 @@
       <groupId>io.grpc</groupId>
       <artifactId>grpc-util</artifactId>
     </dependency>
-    <!-- Netty and gRPC prefer it to the JDK's TLS, which needs more CPU. See journal/security.md. -->
+    <!-- Netty and gRPC prefer it to the JDK's TLS, which needs more CPU. See journal/decisions/security.md. -->
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-tcnative-boringssl-static</artifactId>

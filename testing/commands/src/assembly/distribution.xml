@@ -26,6 +26,10 @@
         <include>model/*.pml</include>
         <include>protocol/src/main/protobuf/**</include>
         <include>workloads/**</include>
+        <!-- docs/architecture.md links to these. -->
+        <include>client/src/main/java/**</include>
+        <include>core/src/main/java/**</include>
+        <include>server/src/main/java/**</include>
       </includes>
       <excludes>
         <exclude>examples/test</exclude>

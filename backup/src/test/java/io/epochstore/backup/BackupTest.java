@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.repository.Backup;
@@ -26,6 +27,7 @@ import io.epochstore.simulator.StoreRequest.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -161,6 +164,34 @@ class BackupTest {
                 assertThat(fixture.site.verifyBackups()).isEmpty();
             }
             assertThat(requests).noneMatch(request -> request.operation() == Operation.LIST);
+        });
+    }
+
+    @Test
+    void pruneRepeatsFailedDeletionsUnlessTheyAreRejected() {
+        runScenario(fixture -> {
+            for (int index = 0; index < 3; index++) {
+                fixture.appendChunks(3);
+                fixture.segment.truncateTo(fixture.segment.getLength());
+                fixture.cluster.createBackup();
+            }
+            Iterator<StoreFault> faults = Iterators.cycle(
+                    new StoreFault.Fail(ObjectStoreException.Kind.THROTTLED),
+                    new StoreFault.LoseResponse(),
+                    new StoreFault.PartialDelete(),
+                    new StoreFault.None());
+            Predicate<StoreRequest> isSelected =
+                    request -> request.clientName().startsWith("prune") && request.operation() == Operation.DELETE;
+            fixture.site.store.setFaultInjector(
+                    request -> isSelected.test(request) ? faults.next() : new StoreFault.None());
+
+            assertThat(fixture.pruneBackups(1L).droppedBackupIds()).containsExactly(1L);
+            assertThat(fixture.site.findLeakedObjects()).isEmpty();
+
+            fixture.site.store.setFaultInjector(request -> isSelected.test(request)
+                    ? new StoreFault.Fail(ObjectStoreException.Kind.REJECTED)
+                    : new StoreFault.None());
+            assertThatThrownBy(() -> fixture.pruneBackups(2L)).hasMessageContaining("cannot delete");
         });
     }
 
@@ -358,7 +389,7 @@ class BackupTest {
 
             fixture.segment.verifyRestored(cluster, backup, "copy");
             assertThat(cluster.<SegmentInfo>callOwner(CONTAINER_ID, owner -> owner.getSegmentInfo(copyId)))
-                    .isEqualTo(new SegmentInfo(copyId, "copy", 1500, 6000, true, policy));
+                    .isEqualTo(new SegmentInfo(copyId, "copy", 1500, 6000, true, policy, /* retentionVersion= */ 2));
             assertThat(cluster.callOwner(
                                     CONTAINER_ID,
                                     owner -> owner.scanAttributes(

@@ -55,7 +55,7 @@ final class EmulatorCommand implements Callable<Integer> {
 
     /**
      * PUTs into resident memory are about three times as fast. Off by default because it delays start-up and occupies the
-     * memory; use it when the store grows by more than 1 GB/s. See journal/emulator.md.
+     * memory; use it when the store grows by more than 1 GB/s. See journal/decisions/emulator.md.
      */
     @Option(
             names = "--preallocate-mb",

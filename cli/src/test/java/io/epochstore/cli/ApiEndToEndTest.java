@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -96,7 +97,16 @@ class ApiEndToEndTest {
 
         cluster.moveSegment(segmentId);
 
-        var expected = new SegmentInfo(segmentId, name, 4, 9, true, retention);
+        var expected = new SegmentInfo(
+                segmentId,
+                name,
+                4,
+                9,
+                true,
+                retention,
+                /* suspended= */ false,
+                /* fork= */ null,
+                /* retentionVersion= */ 2);
         assertThat(client.getSegmentInfo(name).join()).isEqualTo(expected);
         assertThat(client.sealSegment(segmentId).join()).isEqualTo(expected);
         assertThat(client.read(segmentId, 4, 100).join().toStringUtf8()).isEqualTo("56789");
@@ -124,6 +134,25 @@ class ApiEndToEndTest {
                     .isEqualTo(new RetentionPolicy(Duration.ofDays(730).toMillis(), 1000));
             assertThat(client.getSegmentInfo(segmentId).join()).isEqualTo(updated);
         }
+    }
+
+    @Test
+    void retentionUpdateOfAListedSegmentReadsOnlyAfterAConcurrentChange() {
+        SegmentInfo listed = client.listSegments(name).findFirst().orElseThrow();
+        var callCount = new AtomicInteger();
+
+        client.updateRetention(listed, current -> {
+                    callCount.incrementAndGet();
+                    return new RetentionPolicy(86_400_000, current.maxSizeBytes());
+                })
+                .join();
+        SegmentInfo updated = client.updateRetention(
+                        listed, current -> new RetentionPolicy(current.maxAgeMillis(), 1000))
+                .join();
+
+        assertThat(callCount).hasValue(1);
+        assertThat(updated.retention()).isEqualTo(new RetentionPolicy(86_400_000, 1000));
+        assertThat(updated.retentionVersion()).isEqualTo(listed.retentionVersion() + 2);
     }
 
     @Test

@@ -59,6 +59,8 @@ class BulkCommandEndToEndTest {
         CommandEndToEndTest.runMain("x".getBytes(UTF_16), "segment", "create", "--stdin")
                 .assertFailure(ExitCodes.INVALID_INPUT, "not UTF-8");
         runWithInput("a\nb\tid=1\n", "create", "--stdin").assertFailure(ExitCodes.INVALID_INPUT, "line 2");
+        runWithInput("a\nb \r\n", "create", "--stdin")
+                .assertFailure(ExitCodes.INVALID_INPUT, "line 2 of standard input starts or ends with a space");
     }
 
     @Test

@@ -2,6 +2,10 @@ package io.epochstore.client;
 
 import io.epochstore.client.call.UnaryMethod;
 import io.epochstore.client.call.VersionCheck;
+import io.epochstore.client.route.CallDispatcher;
+import io.epochstore.client.route.Destination;
+import io.epochstore.client.route.RoutingTable;
+import io.epochstore.client.route.UnaryOperation;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.AcceptRestoreRequest;
 import io.epochstore.protocol.v1.AdminResponse;

@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import io.epochstore.client.append.PendingAppend;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.AppendAnnotation;
 import io.epochstore.protocol.v1.AttributeChanges;

@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import io.epochstore.client.append.AppendFuture;
+
 /**
  * A durable append.
  *
@@ -11,5 +13,5 @@ public record AppendResult(long sequence, long offset) {
      * The offset of a resent append that {@link SegmentWriter#verifyReplay} has proven to be stored, but whose offset the
      * node dropped after an earlier writer had completed its future.
      */
-    public static final long UNKNOWN_OFFSET = -1;
+    public static final long UNKNOWN_OFFSET = AppendFuture.UNKNOWN_OFFSET;
 }

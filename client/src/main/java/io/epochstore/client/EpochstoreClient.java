@@ -5,10 +5,24 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import io.epochstore.client.append.AppendPipeline;
+import io.epochstore.client.append.WriterOpener;
+import io.epochstore.client.append.WriterRemoval;
+import io.epochstore.client.append.WriterSession;
 import io.epochstore.client.call.UnaryMethod;
 import io.epochstore.client.call.VersionCheck;
 import io.epochstore.client.loop.CallbackQueue;
 import io.epochstore.client.loop.EventLoop;
+import io.epochstore.client.read.RangeRead;
+import io.epochstore.client.read.SegmentListing;
+import io.epochstore.client.read.SubscriptionStreams;
+import io.epochstore.client.read.TailSubscription;
+import io.epochstore.client.route.CallDispatcher;
+import io.epochstore.client.route.Destination;
+import io.epochstore.client.route.OwnerCalls;
+import io.epochstore.client.route.RouteWatcher;
+import io.epochstore.client.route.RoutingTable;
+import io.epochstore.client.route.UnaryOperation;
 import io.epochstore.protocol.v1.CreateSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentResponse;
@@ -104,11 +118,12 @@ public final class EpochstoreClient implements AutoCloseable {
         this.callbacks = loop.getCallbacks();
         this.routes = routes;
         this.requestTimeout = config.requestTimeout;
-        this.writerOpener = new WriterOpener(dispatcher, routes, config);
-        this.appendPipeline = new AppendPipeline(dispatcher, routes, config);
+        this.writerOpener = new WriterOpener(dispatcher, routes, config.linger, requestTimeout);
+        this.appendPipeline =
+                new AppendPipeline(dispatcher, routes, config.appendBufferBytes, config.linger, requestTimeout);
         this.subscriptionStreams = new SubscriptionStreams(dispatcher, routes, config.subscriptionWindowBytes);
         this.admin = new AdminClient(dispatcher, routes, watcher.getResponsiveNode(), config);
-        this.ownerCalls = new OwnerCalls(dispatcher, routes, config);
+        this.ownerCalls = new OwnerCalls(dispatcher, routes, requestTimeout, config.maintenanceTimeout);
         loop.execute(() -> watcher.setReplacementListener(subscriptionStreams::failSubscriptions));
     }
 
@@ -124,9 +139,10 @@ public final class EpochstoreClient implements AutoCloseable {
      * @throws RequestRefusedException if a node refuses the credentials
      */
     public static EpochstoreClient connect(ClientConfig config) {
-        var dispatcher = new CallDispatcher(new SystemTransport(config), config.requestTimeout);
+        var dispatcher =
+                new CallDispatcher(new SystemTransport(config), PublicExceptions.INSTANCE, config.requestTimeout);
         try {
-            return BlockingCalls.awaitResult(dispatcher.getLoop(), startClient(config, dispatcher));
+            return dispatcher.awaitResult(startClient(config, dispatcher));
         } catch (EpochstoreException failure) {
             dispatcher.getLoop().execute(dispatcher::close);
             throw failure;
@@ -135,12 +151,12 @@ public final class EpochstoreClient implements AutoCloseable {
 
     /** Connects as {@link #connect(ClientConfig)} does, but without blocking, and through a simulator's transport. */
     public static CompletableFuture<EpochstoreClient> connectAsync(ClientConfig config, NodeTransport transport) {
-        var dispatcher = new CallDispatcher(transport, config.requestTimeout);
+        var dispatcher = new CallDispatcher(transport, PublicExceptions.INSTANCE, config.requestTimeout);
         return dispatcher.getLoop().getCallbacks().toCallbackFuture(startClient(config, dispatcher));
     }
 
     private static CompletableFuture<EpochstoreClient> startClient(ClientConfig config, CallDispatcher dispatcher) {
-        var watcher = new RouteWatcher(dispatcher, config);
+        var watcher = new RouteWatcher(dispatcher, config.bootstrapAddresses, config.connectTimeout);
         return watcher.start()
                 .thenApply(routes -> new EpochstoreClient(dispatcher, routes, watcher, config))
                 .whenComplete((client, failure) -> {
@@ -214,7 +230,9 @@ public final class EpochstoreClient implements AutoCloseable {
      * every segment that exists throughout it.
      */
     public Stream<SegmentInfo> listSegments(String namePrefix) {
-        return new SegmentListing(dispatcher, routes, namePrefix, requestTimeout).streamSegments();
+        return new SegmentListing(dispatcher, routes, namePrefix, requestTimeout)
+                .streamSegments()
+                .map(SegmentInfo::fromMessage);
     }
 
     /** Makes a segment refuse all later appends, and returns its final length. Idempotent. */
@@ -252,13 +270,29 @@ public final class EpochstoreClient implements AutoCloseable {
      */
     public CompletableFuture<SegmentInfo> updateRetention(
             long segmentId, UnaryOperator<RetentionPolicy> updateFunction) {
-        var update = new RetentionUpdate(
+        return callbacks.toCallbackFuture(
+                createRetentionUpdate(segmentId, updateFunction).start());
+    }
+
+    /**
+     * Like {@link #updateRetention(long, UnaryOperator)}, with one request instead of three if the policy has not changed since
+     * {@link #getSegmentInfo} or {@link #listSegments} returned {@code segment}. The function first runs on the calling thread.
+     */
+    public CompletableFuture<SegmentInfo> updateRetention(
+            SegmentInfo segment, UnaryOperator<RetentionPolicy> updateFunction) {
+        return callbacks.toCallbackFuture(createRetentionUpdate(segment.segmentId(), updateFunction)
+                .startAtVersion(
+                        segment.retentionVersion(),
+                        CompletableFuture.completedFuture(segment.retention()).thenApply(updateFunction)));
+    }
+
+    private RetentionUpdate createRetentionUpdate(long segmentId, UnaryOperator<RetentionPolicy> updateFunction) {
+        return new RetentionUpdate(
                 segmentId,
                 () -> getSegmentInfo(segmentId)
                         .thenApply(SegmentInfo::retention)
                         .thenApply(updateFunction),
                 (method, request) -> sendRequest(locateSegment(segmentId), method, request, Function.identity()));
-        return callbacks.toCallbackFuture(update.start());
     }
 
     /** Deletes a segment and frees its name. Succeeds also if the segment is already deleted. */
@@ -486,9 +520,14 @@ public final class EpochstoreClient implements AutoCloseable {
     private Subscription startSubscription(
             long segmentId, long offset, SubscriptionListener listener, @Nullable Executor executor) {
         var subscription = new TailSubscription(
-                subscriptionStreams, routes.getRouteOfSegment(segmentId), segmentId, offset, listener, executor);
+                subscriptionStreams,
+                routes.getRouteOfSegment(segmentId),
+                segmentId,
+                offset,
+                (dataOffset, data) -> listener.onData(dataOffset, data),
+                executor);
         loop.executeInBackground(() -> subscriptionStreams.startSubscription(subscription));
-        return subscription;
+        return new SegmentSubscription(subscription);
     }
 
     @VisibleForTesting

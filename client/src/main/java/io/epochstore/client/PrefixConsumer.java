@@ -3,6 +3,8 @@ package io.epochstore.client;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochstore.client.loop.CallbackFuture;
 import io.epochstore.client.loop.EventLoop;
+import io.epochstore.client.read.SubscriptionStreams;
+import io.epochstore.client.route.RoutingTable;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -125,7 +127,7 @@ final class PrefixConsumer implements PrefixSubscription {
     }
 
     /** Ends the subscription after the responses that have arrived. */
-    void fail(EpochstoreException failure) {
+    void fail(RuntimeException failure) {
         dispatchTask(() -> reportFailure(failure));
     }
 

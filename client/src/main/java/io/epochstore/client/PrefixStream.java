@@ -5,6 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.epochstore.client.call.Connection;
 import io.epochstore.client.call.NodeCall;
 import io.epochstore.client.frame.PayloadParts;
+import io.epochstore.client.read.SubscriptionStreams;
+import io.epochstore.client.route.ContainerReceipts;
+import io.epochstore.client.route.Destination;
+import io.epochstore.client.route.RoutedOperation;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Receipts;
 import io.epochstore.protocol.ResponseChecksum;
@@ -51,7 +55,7 @@ final class PrefixStream extends RoutedOperation {
     }
 
     @Override
-    void startAttempt(String address) {
+    protected void startAttempt(String address) {
         var started = new Attempt();
         attempt = started;
         consumer.dispatchTask(() -> {
@@ -62,7 +66,7 @@ final class PrefixStream extends RoutedOperation {
     }
 
     @Override
-    void cancelAttempt() {
+    protected void cancelAttempt() {
         if (attempt != null) {
             attempt.cancel();
             attempt = null;
@@ -70,7 +74,7 @@ final class PrefixStream extends RoutedOperation {
     }
 
     @Override
-    void onFailure(EpochstoreException failure) {
+    protected void onFailure(RuntimeException failure) {
         subscriptions.removeSubscription(this);
         consumer.fail(failure);
     }

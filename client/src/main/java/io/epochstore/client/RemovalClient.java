@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import io.epochstore.client.call.UnaryMethod;
+import io.epochstore.client.route.OwnerCalls;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.DiscardSegmentRequest;
 import io.epochstore.protocol.v1.ErrorReason;
@@ -81,7 +82,7 @@ public final class RemovalClient {
     /** Returns the recoverable segments of {@code selector}, by name and then by the time of their last removal. */
     public List<RecoverableSegment> listRecoverable(SegmentSelector selector) {
         return fetchPages(
-                        calls.listContainerIds(selector),
+                        calls.listContainerIds(selector.name(), selector.isPrefix()),
                         (containerId, cursor) -> calls.sendRequest(
                                 containerId,
                                 LIST,
@@ -125,7 +126,7 @@ public final class RemovalClient {
         Map<Long, ErasedSegment> segments = new LinkedHashMap<>();
         Set<Integer> containerIds = new TreeSet<>();
         for (SegmentSelector selector : selectors) {
-            containerIds.addAll(calls.listContainerIds(selector));
+            containerIds.addAll(calls.listContainerIds(selector.name(), selector.isPrefix()));
             // In this order, a segment that is deleted meanwhile is in one of the results.
             listExisting(selector)
                     .forEach(segment -> segments.put(
@@ -184,9 +185,10 @@ public final class RemovalClient {
 
     /** Sums the segments under {@code prefix}, grouped by their names up to the {@code depth}-th slash that follows it. */
     public List<Usage> measureUsage(String prefix, int depth) {
+        OwnerCalls.checkEncodable("name", prefix);
         Map<String, Usage> groups = new TreeMap<>();
         fetchPages(
-                        calls.listContainerIds(SegmentSelector.ofPrefix(prefix)),
+                        calls.listContainerIds(),
                         (containerId, cursor) -> calls.sendMaintenance(
                                 containerId,
                                 MEASURE_USAGE,

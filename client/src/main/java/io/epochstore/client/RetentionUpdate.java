@@ -35,28 +35,39 @@ record RetentionUpdate(long segmentId, Supplier<CompletableFuture<RetentionPolic
     }
 
     CompletableFuture<SegmentInfo> start() {
-        return startAttempt(1).thenApply(response -> SegmentInfo.fromMessage(response.getSegment()));
+        return startAttempt(1);
     }
 
-    private CompletableFuture<SegmentResponse> startAttempt(int attemptNumber) {
-        return sender.sendRequest(READ_VERSION, newRequest().build())
-                .thenCompose(refusal -> compareAndSet(refusal.getError().getCurrentVersion()))
-                .exceptionallyCompose(failure -> attemptNumber < MAX_ATTEMPTS
-                                && failure.getCause() instanceof RequestRefusedException refusal
-                                && refusal.getReason() == ErrorReason.VERSION_MISMATCH
-                        ? startAttempt(attemptNumber + 1)
-                        : CompletableFuture.failedFuture(failure));
+    /** Starts with one request for {@code policy}, which was derived from {@code version}, and reads only if that is outdated. */
+    CompletableFuture<SegmentInfo> startAtVersion(long version, CompletableFuture<RetentionPolicy> policy) {
+        return retryOnMismatch(compareAndSet(version, policy), 1);
     }
 
-    private CompletableFuture<SegmentResponse> compareAndSet(long expectedVersion) {
-        return policySupplier
-                .get()
-                .thenCompose(policy -> sender.sendRequest(
+    private CompletableFuture<SegmentInfo> startAttempt(int attemptNumber) {
+        return retryOnMismatch(
+                sender.sendRequest(READ_VERSION, newRequest().build())
+                        .thenCompose(
+                                refusal -> compareAndSet(refusal.getError().getCurrentVersion(), policySupplier.get())),
+                attemptNumber);
+    }
+
+    private CompletableFuture<SegmentInfo> retryOnMismatch(CompletableFuture<SegmentInfo> attempt, int attemptNumber) {
+        return attempt.exceptionallyCompose(failure -> attemptNumber < MAX_ATTEMPTS
+                        && failure.getCause() instanceof RequestRefusedException refusal
+                        && refusal.getReason() == ErrorReason.VERSION_MISMATCH
+                ? startAttempt(attemptNumber + 1)
+                : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<SegmentInfo> compareAndSet(
+            long expectedVersion, CompletableFuture<RetentionPolicy> policy) {
+        return policy.thenCompose(replacement -> sender.sendRequest(
                         COMPARE_AND_SET,
                         newRequest()
-                                .setRetention(policy.toMessage())
+                                .setRetention(replacement.toMessage())
                                 .setExpectedVersion(expectedVersion)
-                                .build()));
+                                .build()))
+                .thenApply(response -> SegmentInfo.fromMessage(response.getSegment()));
     }
 
     private SetRetentionRequest.Builder newRequest() {

@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import io.epochstore.client.call.UnaryMethod;
 import io.epochstore.client.call.VersionCheck;
+import io.epochstore.client.route.OwnerCalls;
 import io.epochstore.protocol.v1.ChangeRulesRequest;
 import io.epochstore.protocol.v1.ListRulesRequest;
 import io.epochstore.protocol.v1.ListRulesResponse;
@@ -153,7 +154,7 @@ public final class RuleClient {
     }
 
     private List<Integer> listContainerIds(RuleKey key) {
-        return calls.listContainerIds(new SegmentSelector(key.getName(), key.getIsPrefix()));
+        return calls.listContainerIds(key.getName(), key.getIsPrefix());
     }
 
     private CompletableFuture<Void> changeRules(

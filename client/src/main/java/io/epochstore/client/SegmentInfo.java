@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspended whether a repair could not prove the segment's latest state. It is readable, and refuses all mutations
  *     until an operator resolves it. Acknowledged appends may have followed {@code length}
  * @param fork the latest renewal of the id by a restore or repair, or null. Only a lookup and a listing state it
+ * @param retentionVersion increases with each change of {@code retention}, or is 0 if it is unknown
  */
 public record SegmentInfo(
         long segmentId,
@@ -23,7 +24,8 @@ public record SegmentInfo(
         boolean sealed,
         RetentionPolicy retention,
         boolean suspended,
-        @Nullable Fork fork) {
+        @Nullable Fork fork,
+        long retentionVersion) {
     /**
      * Where a segment continued under a new id.
      *
@@ -35,7 +37,16 @@ public record SegmentInfo(
     /** Creates the state of a segment that is not suspended. */
     public SegmentInfo(
             long segmentId, String name, long startOffset, long length, boolean sealed, RetentionPolicy retention) {
-        this(segmentId, name, startOffset, length, sealed, retention, /* suspended= */ false, /* fork= */ null);
+        this(
+                segmentId,
+                name,
+                startOffset,
+                length,
+                sealed,
+                retention,
+                /* suspended= */ false,
+                /* fork= */ null,
+                /* retentionVersion= */ 0);
     }
 
     static SegmentInfo fromMessage(SegmentDescription segment) {
@@ -51,6 +62,7 @@ public record SegmentInfo(
                 segment.getSuspended(),
                 segment.hasFork()
                         ? new Fork(fork.getPreviousSegmentId(), fork.getLength(), fork.getLastCommitTimeMillis())
-                        : null);
+                        : null,
+                segment.getRetentionVersion());
     }
 }

@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.client.read.RangeRead;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -90,7 +91,7 @@ public final class SegmentInputStream extends InputStream {
         }
         if (available() == 0) {
             try {
-                buffer = BlockingCalls.awaitResult(read.loop, read.readNext());
+                buffer = read.awaitNext();
                 bufferIndex = 0;
             } catch (EpochstoreException failure) {
                 // An interrupted wait discards the bytes that it was about to receive, so no read may follow it.

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.epochstore.client.call.Errors;
 import io.epochstore.client.call.UnaryMethod;
+import io.epochstore.client.route.OwnerCalls;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorDetail;

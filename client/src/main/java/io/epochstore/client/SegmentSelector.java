@@ -1,5 +1,7 @@
 package io.epochstore.client;
 
+import io.epochstore.client.route.OwnerCalls;
+
 /** Selects the segments that have {@code name} or, if {@code isPrefix}, whose names start with it. */
 public record SegmentSelector(String name, boolean isPrefix) {
     public SegmentSelector {

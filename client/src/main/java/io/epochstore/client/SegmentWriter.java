@@ -4,9 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.client.append.AppendFuture;
+import io.epochstore.client.append.AppendPipeline;
+import io.epochstore.client.append.PendingAppend;
+import io.epochstore.client.append.WriterRemoval;
+import io.epochstore.client.append.WriterSession;
 import io.epochstore.client.flow.AppendBuffer;
 import io.epochstore.client.frame.PayloadParts;
-import io.epochstore.client.loop.CallbackFuture;
 import io.epochstore.client.loop.CallbackQueue;
 import io.epochstore.client.loop.EventLoop;
 import io.epochstore.protocol.ProtocolLimits;
@@ -42,7 +46,7 @@ public final class SegmentWriter implements AutoCloseable {
     private boolean closed;
 
     /** Why an append got no buffer memory. It fails all later appends, but lets the earlier ones finish. */
-    private @Nullable EpochstoreException admissionFailure;
+    private @Nullable RuntimeException admissionFailure;
 
     SegmentWriter(AppendPipeline pipeline, WriterSession session, WriterRemoval removal, long firstSequence) {
         this.pipeline = pipeline;
@@ -89,7 +93,7 @@ public final class SegmentWriter implements AutoCloseable {
      *     node's digest. The writer remains usable
      */
     public void verifyReplay(WriterDigest previous, Iterator<ByteString> payloads) {
-        session.setVerifiedReplay(VerifiedReplay.verifyPayloads(session, previous, payloads, getNextSequence()));
+        session.setVerifiedReplay(ReplayVerifier.verifyPayloads(session, previous, payloads, getNextSequence()));
     }
 
     /** Returns the sequence that the next append will get. */
@@ -155,7 +159,7 @@ public final class SegmentWriter implements AutoCloseable {
     public void flush() {
         long lastSequence;
         CompletableFuture<?> awaitedResult;
-        EpochstoreException laterFailure;
+        RuntimeException laterFailure;
         synchronized (this) {
             lastSequence = nextSequence - 1;
             awaitedResult = lastResult;
@@ -163,7 +167,7 @@ public final class SegmentWriter implements AutoCloseable {
         }
         session.awaitDelivery(lastSequence, awaitedResult);
         if (laterFailure != null) {
-            throw laterFailure.createCopy();
+            throw pipeline.getExceptions().createCopy(laterFailure);
         }
     }
 
@@ -215,7 +219,7 @@ public final class SegmentWriter implements AutoCloseable {
         try {
             loop.getCallbacks().awaitAppends(opening);
         } catch (InterruptedException interrupt) {
-            throw BlockingCalls.restoreInterrupt();
+            throw pipeline.getExceptions().restoreInterrupt();
         }
     }
 
@@ -226,7 +230,7 @@ public final class SegmentWriter implements AutoCloseable {
         if (pipeline.getBuffer().tryReserve(session.bufferAccount, sizeBytes)) {
             return submitReserved(payload, expectedOffset, annotation);
         }
-        EpochstoreException rejection = getRejection();
+        RuntimeException rejection = getRejection();
         if (rejection != null) {
             return CompletableFuture.failedFuture(rejection);
         }
@@ -247,7 +251,7 @@ public final class SegmentWriter implements AutoCloseable {
                 pipeline.getBuffer().release(session.bufferAccount, payload.size() + annotation.getSerializedSize());
                 return CompletableFuture.failedFuture(requireNonNull(getRejection()));
             }
-            var result = new CallbackFuture<AppendResult>(pipeline.getLoop().getCallbacks());
+            var result = new ResultFuture(pipeline.getLoop().getCallbacks());
             pipeline.submitAppend(
                     new PendingAppend(session, nextSequence++, expectedOffset, annotation, payload, crc32c, result));
             lastResult = result;
@@ -256,7 +260,7 @@ public final class SegmentWriter implements AutoCloseable {
     }
 
     /** Returns the exception of every further append, or null if the writer accepts appends. */
-    private synchronized @Nullable EpochstoreException getRejection() {
+    private synchronized @Nullable RuntimeException getRejection() {
         checkState(!closed, "writer %s is closed", session.writerId);
         WriterSession.Failure failure = session.getFailure();
         return failure == null ? admissionFailure : failure.cause();
@@ -265,7 +269,7 @@ public final class SegmentWriter implements AutoCloseable {
     private synchronized CompletableFuture<AppendResult> failAdmission() {
         if (getRejection() == null) {
             admissionFailure = pipeline.getBuffer().isClosed()
-                    ? UnavailableException.forClosedClient()
+                    ? pipeline.getExceptions().createClosedClient()
                     : new UnavailableException("append to container %s timed out after %s ms: the append buffer is full"
                             .formatted(
                                     session.containerId, pipeline.getTimeout().toMillis()));
@@ -282,6 +286,17 @@ public final class SegmentWriter implements AutoCloseable {
                     ErrorReason.APPEND_TOO_LARGE,
                     "append of %s bytes exceeds the limit of %s bytes"
                             .formatted(payload.size(), ProtocolLimits.MAX_APPEND_BYTES));
+        }
+    }
+
+    private static final class ResultFuture extends AppendFuture<AppendResult> {
+        ResultFuture(CallbackQueue queue) {
+            super(queue);
+        }
+
+        @Override
+        protected AppendResult createResult(long sequence, long offset) {
+            return new AppendResult(sequence, offset);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.client.append.VerifiedReplay;
 import io.epochstore.client.frame.PayloadParts;
 
 /**
@@ -15,14 +16,7 @@ public record WriterDigest(long sequence, long value) {
     /** Returns the digest after {@code payload}, as the append with the next sequence. */
     public WriterDigest add(ByteString payload) {
         return new WriterDigest(
-                sequence + 1, value + computeTerm(sequence + 1, payload.size(), PayloadParts.computeCrc32c(payload)));
-    }
-
-    /** Returns what one append adds to the value. docs/api.md defines the function. */
-    static long computeTerm(long sequence, int length, int crc32c) {
-        long input = sequence * 0x9e3779b97f4a7c15L + ((long) length << 32) + Integer.toUnsignedLong(crc32c);
-        long first = (input ^ (input >>> 30)) * 0xbf58476d1ce4e5b9L;
-        long second = (first ^ (first >>> 27)) * 0x94d049bb133111ebL;
-        return second ^ (second >>> 31);
+                sequence + 1,
+                value + VerifiedReplay.computeTerm(sequence + 1, payload.size(), PayloadParts.computeCrc32c(payload)));
     }
 }

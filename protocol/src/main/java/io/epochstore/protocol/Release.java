@@ -2,7 +2,7 @@ package io.epochstore.protocol;
 
 /** Identifies this build. */
 public final class Release {
-    public static final String VERSION = "0.2.0";
+    public static final String VERSION = "0.3.0";
 
     private Release() {}
 }

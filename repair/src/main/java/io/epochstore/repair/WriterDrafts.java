@@ -44,12 +44,6 @@ final class WriterDrafts {
         }
     }
 
-    /** Returns whether {@code open} continues after an append that no row or replayed operation has. */
-    boolean skipsSequence(LogOperation.OpenWriter open) {
-        Draft writer = writers.getOrDefault(open.getWriterKey(), new Draft());
-        return open.generation() > writer.generation && open.lastSequence() > writer.lastSequence;
-    }
-
     long getMaxGeneration() {
         return writers.values().stream()
                 .mapToLong(writer -> writer.generation)

@@ -19,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
  * Runs virtual threads on one carrier, and on more only while they queue. Thread-safe and lock-free.
  *
  * <p>The JDK's scheduler wakes a carrier for nearly every submission. Most of a node's tasks run for less time than
- * that wake-up takes, and are submitted in bursts. See journal/carrier-threads.md.
+ * that wake-up takes, and are submitted in bursts. See journal/decisions/carrier-threads.md.
  */
 final class CarrierPool implements Executor {
     /** A further carrier starts when a submission has waited this long. */

@@ -264,7 +264,8 @@ class ForwardingAuthorizationTest {
         @Override
         public void listSegments(ListSegmentsRequest request, StreamObserver<ListSegmentsResponse> responses) {
             ListSegmentsResponse.Builder page = ListSegmentsResponse.newBuilder();
-            AccessInterceptor.getCallScope()
+            AccessInterceptor.getCallAccess()
+                    .scope()
                     .prefixes()
                     .forEach(prefix -> page.addSegmentsBuilder().setName(prefix));
             Calls.completeCall(responses, page.build());

@@ -36,6 +36,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,6 +48,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ListenerMemoryTest {
     private static final int MAX_CONNECTIONS = 1100;
     private static final long REQUEST_BUDGET_BYTES = 192 << 20;
+
+    /** The buffer of one socket read, which no budget counts. An event loop has one at a time. */
+    private static final long SOCKET_READ_BYTES = 1 << 20;
 
     private final TestListener listener =
             new TestListener(ListenerSecurity.NONE, new ListenerLimits(MAX_CONNECTIONS, 4096), new MockService());
@@ -99,13 +103,15 @@ class ListenerMemoryTest {
         }
 
         waitUntil("the budget is full", () -> listener.getChargedBytes("requests") > 128 << 20);
-        // A socket read in progress has a buffer of its own, so the node must first have read everything.
+        // The answer to a ping shows that the node has read everything before it.
         for (RawConnection connection : connections) {
             connection.startCall(SegmentServiceGrpc.getPingMethod());
             connection.sendLastRequest(new byte[0]);
             connection.skipData(1);
         }
         assertThat(listener.getAllocatedBytes()).isLessThan(REQUEST_BUDGET_BYTES);
+        assertThat(listener.getPeakAllocatedBytes())
+                .isLessThan(REQUEST_BUDGET_BYTES + TestListener.EVENT_LOOP_COUNT * SOCKET_READ_BYTES);
         assertServesPing();
     }
 
@@ -274,6 +280,9 @@ class ListenerMemoryTest {
     @Test
     void largeGrpcAppendsWaitForMemory() throws Exception {
         int sizeBytes = 16 << 20;
+        // Time passes as on a link of 400 MB/s. By the system clock, a pause of this JVM would stall the senders.
+        var sentBytes = new AtomicLong();
+        listener.setStallClock(() -> sentBytes.get() * 5 / 2);
         for (int index = 0; index < 42; index++) {
             openConnection().startCall(SegmentServiceGrpc.getAppendMethod());
             connections.getLast().sendPartialRequest(sizeBytes, 0);
@@ -284,7 +293,9 @@ class ListenerMemoryTest {
         Arrays.fill(missingBytes, sizeBytes);
         while (Arrays.stream(missingBytes).anyMatch(bytes -> bytes > 0)) {
             for (int index = 0; index < missingBytes.length; index++) {
-                missingBytes[index] -= connections.get(index).sendWithinWindow(missingBytes[index]);
+                int frameBytes = connections.get(index).sendWithinWindow(missingBytes[index]);
+                missingBytes[index] -= frameBytes;
+                sentBytes.addAndGet(frameBytes);
             }
             assertThat(listener.getEvictionCount("requests")).isZero();
             assertThat(listener.getAllocatedBytes()).isLessThan(REQUEST_BUDGET_BYTES + sizeBytes);

@@ -21,16 +21,20 @@ import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.format.table.TableView;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.DeleteResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.Unpooled;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -287,11 +291,23 @@ public final class Repository {
     /** Deletes the objects at {@code paths}, or throws {@link ObjectStoreException} if one may remain. */
     public void deleteObjects(List<String> paths) {
         for (List<String> batch : Lists.partition(paths, ObjectStore.MAX_DELETE_KEYS)) {
-            bucket.delete(batch).failures().stream().findFirst().ifPresent(failure -> {
-                throw new ObjectStoreException(
-                        failure.kind(), "cannot delete " + failure.key() + ": " + failure.message());
-            });
+            Set<String> remaining = new LinkedHashSet<>(batch);
+            while (!remaining.isEmpty()) {
+                RetryPolicy.BOUNDED
+                        .callWithRetries(environment, _ -> deleteAtLeastOne(List.copyOf(remaining)))
+                        .forEach(remaining::remove);
+            }
         }
+    }
+
+    /** Returns the deleted paths. Unlike its other requests, the bucket does not repeat a deletion that has failed entirely. */
+    private List<String> deleteAtLeastOne(List<String> paths) {
+        DeleteResult result = bucket.delete(paths);
+        if (result.deletedKeys().isEmpty()) {
+            DeleteResult.Failure failure = result.failures().getFirst();
+            throw new ObjectStoreException(failure.kind(), "cannot delete " + failure.key() + ": " + failure.message());
+        }
+        return result.deletedKeys();
     }
 
     private Stream<Matcher> matchKeys(String prefix, Pattern pattern) {

@@ -177,9 +177,9 @@ final class BulkCommands {
                 } else if (approveChange(batch)) {
                     batch.sendRequests(
                             "Changing retention",
-                            segment -> keepAll
-                                    ? batch.client().setRetention(segment.segmentId(), RetentionPolicy.KEEP_ALL)
-                                    : batch.client().updateRetention(segment.segmentId(), retention::applyLimits),
+                            segment -> batch.client()
+                                    .updateRetention(
+                                            segment, keepAll ? _ -> RetentionPolicy.KEEP_ALL : retention::applyLimits),
                             segment -> printSegment(printer, segment));
                     retention.describeLimits().ifPresent(batch::printNote);
                 }

@@ -227,7 +227,9 @@ public final class SegmentCommands {
         }
     }
 
-    @Command(name = "truncate", description = "Discard the bytes below an offset. Irreversible.")
+    @Command(
+            name = "truncate",
+            description = "Discard the bytes below an offset. They stay recoverable for the grace period.")
     void truncateSegment(
             @Mixin ExistingSegment name,
             @Parameters(

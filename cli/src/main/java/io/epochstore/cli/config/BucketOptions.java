@@ -17,7 +17,7 @@ public final class BucketOptions {
 
     // A short fixed delay lowers the 99th percentile of small reads, and of appends to a fast store, by about 6%. It is
     // off because it adds about 5% to the requests. Set it where latency matters more than their cost. See
-    // journal/commit-latency.md.
+    // journal/decisions/commit-latency.md.
     @Option(
             names = "--hedge-delay",
             paramLabel = "DURATION",

@@ -60,9 +60,9 @@ public final class ContainerOptions {
             description = "Heap for cached table blocks.")
     private long blockCacheBytes = derived.blockCacheBytes();
 
-    // A short fixed interval lowers the latency of appends. It is off because it costs more PUTs and CPU time, and does
-    // not bound
-    // the commit rate of a node with many containers. Set it where latency matters more. See journal/commit-cycle.md.
+    // A short fixed interval lowers the latency of appends. It is off because it costs more PUTs and CPU time, and
+    // does not bound the commit rate of a node with many containers. Set it where latency matters more. See
+    // journal/decisions/commit-cycle.md.
     @Option(
             names = "--commit-interval",
             paramLabel = "DURATION",
@@ -71,9 +71,8 @@ public final class ContainerOptions {
                     "A fixed period for a container's log chunks, which trades latency for PUT requests; by default, it adapts to the load and the store.")
     private @Nullable Duration commitInterval;
 
-    // Level 9 stores 6% to 11% fewer bytes of telemetry than the default. It is off because it needs 7 to 10 times the
-    // CPU
-    // time. Set it for data that is kept for a year or more. See journal/compression.md.
+    // Level 9 stores 6% to 11% fewer bytes of telemetry than the default. It is off because it needs 7 to 10 times
+    // the CPU time. Set it for data that is kept for a year or more. See journal/decisions/compression.md.
     @Option(
             names = "--compression-level",
             paramLabel = "LEVEL",
@@ -81,8 +80,7 @@ public final class ContainerOptions {
     private int compressionLevel = ZstdCompressor.DEFAULT_LEVEL;
 
     // The colder classes cost as little as a sixth of Standard. They are off because only Amazon S3 has them, and two
-    // of
-    // them charge for reads. Set one for data that is kept for months. See journal/compression.md.
+    // of them charge for reads. Set one for data that is kept for months. See journal/decisions/compression.md.
     @Option(
             names = "--storage-class",
             paramLabel = "CLASS",

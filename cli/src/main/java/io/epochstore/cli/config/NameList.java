@@ -20,7 +20,7 @@ final class NameList {
     private NameList() {}
 
     /**
-     * Returns the distinct names in their order. Blank lines are skipped; spaces around a name belong to it. Any line may start with a
+     * Returns the distinct names in their order. Blank lines are skipped. Spaces around a name are ambiguous, and refused. Any line may start with a
      * byte-order mark, as in concatenated files.
      */
     static List<String> readNames(InputStream input) {
@@ -34,6 +34,10 @@ final class NameList {
                     checkArgument(
                             name.chars().noneMatch(Character::isISOControl),
                             "line %s of standard input has a tab or another control character; expected only a name",
+                            lineNumber);
+                    checkArgument(
+                            name.equals(name.strip()),
+                            "line %s of standard input starts or ends with a space; remove it, or pass that name as an argument",
                             lineNumber);
                     names.add(name);
                 }

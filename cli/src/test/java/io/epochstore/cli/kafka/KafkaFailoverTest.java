@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstore.emulator.control.EmulatorClient;
+import io.epochstore.emulator.control.FaultAction;
+import io.epochstore.emulator.control.FaultRule;
+import io.epochstore.emulator.control.Operation;
 import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.localcluster.LocalNode;
@@ -26,9 +30,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterAll;
@@ -98,6 +104,8 @@ class KafkaFailoverTest {
             var acknowledgements = new AtomicReferenceArray<Long>(new Long[partitions.size()]);
             var sentCount = new AtomicLong();
             Future<?> faults = faultThread.submit(() -> {
+                // kcat exits if its first metadata request takes 5 s, which a fault can cause.
+                waitForLines(kcatConsumer, kcatOutput, 1);
                 injectFaults(() -> waitForProgress(acknowledgements, sentCount.get()));
                 return null;
             });
@@ -136,14 +144,88 @@ class KafkaFailoverTest {
                             .mapToLong(Long::longValue)
                             .sum())
                     .isEqualTo(lines.size());
-            while (Files.readAllLines(kcatOutput).size() < lines.size()) {
-                Thread.sleep(100);
-            }
+            waitForLines(kcatConsumer, kcatOutput, lines.size());
             assertThat(Files.readAllLines(kcatOutput).stream().sorted().toList())
                     .isEqualTo(lines.stream().sorted().toList());
         } finally {
             kcatProducer.destroyForcibly();
             kcatConsumer.destroyForcibly();
+        }
+    }
+
+    /** The Java client sends later batches to a new leader while a stored one still waits for the response of the paused leader. */
+    @Test
+    void retryIsRecognizedAfterLaterBatchesAtTheNextLeader() throws Exception {
+        TopicPartition partition = clients.createTopic("overtaken", 1, Map.of()).getFirst();
+        List<TopicPartition> otherPartitions = clients.createTopic("connections", 24, Map.of());
+        Map<String, Object> settings = Map.of(
+                "reconnect.backoff.ms",
+                1000,
+                "metadata.max.age.ms",
+                500,
+                "request.timeout.ms",
+                15_000,
+                "delivery.timeout.ms",
+                45_000);
+        try (var producer = clients.createProducer(settings);
+                var emulator = new EmulatorClient(cluster.getEmulatorEndpoint().orElseThrow())) {
+            // The client requests metadata only from the nodes to which it is connected, while there are any.
+            for (TopicPartition other : otherPartitions) {
+                producer.send(createRecord(other, "connect")).get();
+            }
+            producer.send(createRecord(partition, "first")).get();
+            Supplier<Node> getLeader =
+                    () -> producer.partitionsFor(partition.topic()).getFirst().leader();
+            Node firstLeader = getLeader.get();
+            LocalNode paused = findNode(firstLeader);
+            long holdId = emulator.addFault(FaultRule.of(new FaultAction.Hold())
+                    .withClients(List.of(paused.getId()))
+                    .withOperations(Operation.PUT)
+                    .withKeyPattern("/log/"));
+            Future<RecordMetadata> unanswered = producer.send(createRecord(partition, "unanswered"));
+            while (emulator.getMatchCount(holdId) == 0) {
+                Thread.sleep(10);
+            }
+            paused.pause();
+            try {
+                emulator.removeFault(holdId);
+                while (getLeader.get() == null || firstLeader.equals(getLeader.get())) {
+                    Thread.sleep(10);
+                }
+                for (int offset = 2; offset < 10; offset++) {
+                    assertThat(producer.send(createRecord(partition, "later"))
+                                    .get()
+                                    .offset())
+                            .isEqualTo(offset);
+                }
+
+                assertThat(unanswered.get().offset()).isEqualTo(1);
+                assertThat(producer.send(createRecord(partition, "last")).get().offset())
+                        .isEqualTo(10);
+            } finally {
+                paused.resume();
+            }
+        }
+    }
+
+    /** With the default {@code reconnect.backoff.ms}, it can reconnect to the paused node each time before it asks another for metadata. */
+    @Test
+    void producerOfOnePartitionLeavesAPausedLeaderWithTheSuggestedSettings() throws Exception {
+        TopicPartition partition = clients.createTopic("single", 1, Map.of()).getFirst();
+        try (var producer = clients.createProducer(
+                Map.of("request.timeout.ms", 5000, "reconnect.backoff.ms", 1000, "delivery.timeout.ms", 60_000))) {
+            producer.send(createRecord(partition, "first")).get();
+            LocalNode paused = findNode(
+                    producer.partitionsFor(partition.topic()).getFirst().leader());
+            paused.pause();
+            try {
+                assertThat(producer.send(createRecord(partition, "second"))
+                                .get()
+                                .offset())
+                        .isEqualTo(1);
+            } finally {
+                paused.resume();
+            }
         }
     }
 
@@ -173,6 +255,13 @@ class KafkaFailoverTest {
         assertThat(clients.readCommittedOffsets("restart")).isEqualTo(Map.of(partition, 2L));
     }
 
+    private static LocalNode findNode(Node broker) {
+        return cluster.getNodes().stream()
+                .filter(node -> node.getAddress().endsWith(":" + broker.port()))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Follows a partition that is still moving. */
     private static String produceAtLeader(TopicPartition partition, MemoryRecords batch) throws IOException {
         while (true) {
@@ -182,6 +271,14 @@ class KafkaFailoverTest {
                     return result;
                 }
             }
+        }
+    }
+
+    private static void waitForLines(Process kcat, Path output, int lineCount)
+            throws IOException, InterruptedException {
+        while (Files.readAllLines(output).size() < lineCount) {
+            assertThat(kcat.isAlive()).as("the kcat consumer runs").isTrue();
+            Thread.sleep(100);
         }
     }
 

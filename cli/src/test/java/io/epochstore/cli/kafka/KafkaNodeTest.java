@@ -12,6 +12,9 @@ import com.google.common.io.Resources;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
+import io.epochstore.emulator.control.EmulatorClient;
+import io.epochstore.emulator.control.FaultAction;
+import io.epochstore.emulator.control.FaultRule;
 import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.localcluster.StoreSpec;
@@ -63,6 +66,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -266,6 +270,31 @@ class KafkaNodeTest {
                     .isEqualTo("0");
             assertThat(connection.produceBatch(partition, createBatch(1, 0, 8, "b")))
                     .isEqualTo("1");
+        }
+    }
+
+    /** The Java client's {@code poll} throws for {@code COORDINATOR_LOAD_IN_PROGRESS} in this response. */
+    @Test
+    void syncGroupIsRetriableDuringTheDeletionOfItsGroup() throws Exception {
+        TopicPartition partition = clients.createTopic("deletion", 1, Map.of()).getFirst();
+        clients.commitOffset("deletion", partition, 0);
+        try (var connection = RawKafkaConnection.connectToLeader(clients, partition);
+                var emulator = new EmulatorClient(cluster.getEmulatorEndpoint().orElseThrow());
+                Admin admin = clients.createAdmin()) {
+            long holdId = emulator.addFault(FaultRule.of(new FaultAction.Hold()).withKeyPattern("/log/"));
+            var _ = admin.deleteConsumerGroups(List.of("deletion"));
+            Errors error;
+            do {
+                short version = 5;
+                connection.sendBytes(connection.encodeRequest(
+                        new SyncGroupRequestData().setGroupId("deletion").setMemberId("evicted"), version));
+                error = Errors.forCode(
+                        new SyncGroupResponseData(connection.receiveResponse(ApiKeys.SYNC_GROUP, version), version)
+                                .errorCode());
+            } while (error == Errors.UNKNOWN_MEMBER_ID);
+            emulator.removeFault(holdId);
+
+            assertThat(error).isIn(Errors.NOT_COORDINATOR, Errors.COORDINATOR_NOT_AVAILABLE);
         }
     }
 

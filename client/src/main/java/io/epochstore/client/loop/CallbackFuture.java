@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * dependents are those of a plain future, and need only its completion, which {@link #completeEarly} provides without the
  * callback thread.
  */
-public final class CallbackFuture<T> extends CompletableFuture<T> {
+public class CallbackFuture<T> extends CompletableFuture<T> {
     private final CallbackQueue queue;
 
     // Guarded by this.

@@ -113,9 +113,10 @@ public final class MemoryBudget {
         }
     }
 
-    public boolean isLight(String tenant) {
+    /** Returns whether {@code tenant} is still light with {@code addedBytes}. */
+    public boolean staysLight(String tenant, long addedBytes) {
         synchronized (pool) {
-            return isLight(tenant, 0);
+            return isLight(tenant, addedBytes);
         }
     }
 

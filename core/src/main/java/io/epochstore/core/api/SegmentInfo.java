@@ -7,6 +7,7 @@ import java.util.Optional;
  *
  * @param startOffset the first readable offset
  * @param length the offset of the next append; truncation does not change it
+ * @param retentionVersion the version that a conditional change of {@code retention} must state
  * @param suspended whether a repair could not prove the segment's latest state. It is readable, and refuses all mutations
  *     until an operator resolves it. Acknowledged appends may have followed {@code length}
  * @param fork the latest renewal of the segment's id. Only a lookup and a listing state it
@@ -18,6 +19,7 @@ public record SegmentInfo(
         long length,
         boolean sealed,
         RetentionPolicy retention,
+        long retentionVersion,
         boolean suspended,
         Optional<SegmentFork> fork) {
     public SegmentInfo(
@@ -27,21 +29,29 @@ public record SegmentInfo(
             long length,
             boolean sealed,
             RetentionPolicy retention,
+            long retentionVersion,
             boolean suspended) {
-        this(segmentId, name, startOffset, length, sealed, retention, suspended, Optional.empty());
+        this(segmentId, name, startOffset, length, sealed, retention, retentionVersion, suspended, Optional.empty());
     }
 
     /** Creates the state of a segment that is not suspended. */
     public SegmentInfo(
-            long segmentId, String name, long startOffset, long length, boolean sealed, RetentionPolicy retention) {
-        this(segmentId, name, startOffset, length, sealed, retention, /* suspended= */ false);
+            long segmentId,
+            String name,
+            long startOffset,
+            long length,
+            boolean sealed,
+            RetentionPolicy retention,
+            long retentionVersion) {
+        this(segmentId, name, startOffset, length, sealed, retention, retentionVersion, /* suspended= */ false);
     }
 
     public SegmentInfo withSegmentId(long newId) {
-        return new SegmentInfo(newId, name, startOffset, length, sealed, retention, suspended, fork);
+        return new SegmentInfo(newId, name, startOffset, length, sealed, retention, retentionVersion, suspended, fork);
     }
 
     public SegmentInfo withFork(Optional<SegmentFork> newFork) {
-        return new SegmentInfo(segmentId, name, startOffset, length, sealed, retention, suspended, newFork);
+        return new SegmentInfo(
+                segmentId, name, startOffset, length, sealed, retention, retentionVersion, suspended, newFork);
     }
 }

@@ -1,6 +1,8 @@
 package io.epochstore.core.bucket;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.epochstore.core.bucket.BucketEditSession.createSuccessor;
+import static io.epochstore.core.bucket.BucketEditSession.requireAddedBucket;
 
 import com.google.common.base.Ascii;
 import io.epochstore.core.bucket.StoreOwnership.Status;
@@ -10,32 +12,17 @@ import io.epochstore.core.format.layout.BucketRecord.AddedBucket;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.layout.BucketRecord.State;
 import io.epochstore.core.format.layout.BucketRecords;
-import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
-import io.epochstore.core.format.layout.EnsembleRecord;
-import io.epochstore.core.format.layout.EnsembleRecords;
-import io.epochstore.core.format.layout.FenceKey;
-import io.epochstore.core.format.layout.IncompatibleStoreException;
 import io.epochstore.core.format.layout.KeyListing;
-import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.core.format.layout.OwnerRecord.Lineage;
 import io.epochstore.core.format.layout.OwnerRecords;
-import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.objectstore.BucketLayout;
-import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ObjectStore;
-import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.runtime.Environment;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Changes a cluster's buckets, each time by creating the next {@link BucketRecord}. Every change may be repeated, and may
@@ -48,16 +35,7 @@ public final class BucketEditor {
     /** The URI of a retired bucket whose record was lost, or whose index a restore has skipped. */
     static final String UNKNOWN_URI = "unknown";
 
-    private final ClusterRecord cluster;
-    private final ObjectStore formatStore;
-    private final BucketRecords records;
-    private final EnsembleRecords ensembles;
-    private final List<String> formatUris;
-    private final OriginCheck originCheck;
-    private final StoreOwnership storeOwnership;
-    private final AddedBucketOwnership addedOwnership;
-    private final BucketConnector connector;
-    private final Environment environment;
+    private final BucketEditSession session;
     private boolean unsafeAccepted;
     private boolean chunksAccepted;
 
@@ -67,16 +45,7 @@ public final class BucketEditor {
             List<? extends ObjectStore> formatBuckets,
             BucketConnector connector,
             Environment environment) {
-        this.cluster = cluster;
-        this.formatStore = BucketRouter.of(formatBuckets, environment.scheduler());
-        this.records = new BucketRecords(formatStore, cluster);
-        this.ensembles = new EnsembleRecords(formatStore, cluster.clusterId());
-        this.formatUris = formatBuckets.stream().map(ObjectStore::getUri).toList();
-        this.originCheck = new OriginCheck(formatBuckets.getFirst(), connector, environment);
-        this.storeOwnership = new StoreOwnership(cluster, formatBuckets, connector, environment);
-        this.addedOwnership = new AddedBucketOwnership(cluster, formatBuckets.getFirst(), connector, environment);
-        this.connector = connector;
-        this.environment = environment;
+        session = new BucketEditSession(cluster, formatBuckets, connector, environment);
     }
 
     /** Sets whether nodes skip the safety checks of the buckets that this editor adds or relocates. Call it before a change. */
@@ -90,12 +59,12 @@ public final class BucketEditor {
     }
 
     public BucketRecord readRecord() {
-        return Rereader.withBackoff(environment).rereadOnFailure(records::readLatest);
+        return session.readRecord();
     }
 
     /** Adds the empty buckets at {@code uris}, and begins the retirement of the log buckets {@code retiringIndexes}. */
     public BucketRecord changeBuckets(Role role, List<String> uris, List<Integer> retiringIndexes) {
-        return updateRecord((base, buckets) -> {
+        return session.updateRecord((base, buckets) -> {
             for (int index : retiringIndexes) {
                 AddedBucket bucket = requireAddedBucket(base, index);
                 checkArgument(
@@ -118,7 +87,7 @@ public final class BucketEditor {
                     base.getBucketCount() + newUris.size() <= BucketLayout.MAX_BUCKETS,
                     "a cluster has at most %s buckets",
                     BucketLayout.MAX_BUCKETS);
-            UUID storeId = establishStoreId(
+            UUID storeId = session.establishStoreId(
                     base,
                     /* mayTakeOver= */ false,
                     status -> {
@@ -128,13 +97,13 @@ public final class BucketEditor {
                             status.verifyAddedBuckets(base);
                         }
                     });
-            var _ = addedOwnership.verifyRecord(createSuccessor(base, buckets));
+            var _ = session.addedOwnership.verifyRecord(createSuccessor(base, buckets));
             for (int index : base.listActive(role)) {
                 checkArgument(
                         base.findAddedBucket(index)
                                         .filter(entry -> uris.contains(entry.uri()))
                                         .isEmpty()
-                                || isUsable(base, index),
+                                || session.isUsable(base, index),
                         "bucket %s has that URI, but is unreachable or lacks its identity; restore it, or retire it as lost",
                         index);
             }
@@ -144,7 +113,7 @@ public final class BucketEditor {
                         buckets.stream().noneMatch(other -> other.id().equals(id)),
                         "%s is a bucket of this cluster under another URI, or a copy of one",
                         uri);
-                claimBucket(
+                session.claimBucket(
                         uri,
                         storeId,
                         owner -> checkArgument(
@@ -152,16 +121,16 @@ public final class BucketEditor {
                                 "%s was added to another store of this cluster: its original, or a copy. Use another bucket",
                                 uri));
                 buckets.add(new AddedBucket(
-                        id, role, State.ACTIVE, uri, originCheck.readOrigin(), storeId, unsafeAccepted));
+                        id, role, State.ACTIVE, uri, session.originCheck.readOrigin(), storeId, unsafeAccepted));
             }
         });
     }
 
     /** Throws if the store lacks a bucket record, so that a new bucket could get the index of an earlier one. */
     public void verifyNoRecordLost() {
-        CitedPlacements cited = CitedPlacements.readFrom(formatStore, cluster, environment);
-        int requiredNumber = Math.max(cited.getMaxRecordNumber(), records.findHighestListedNumber());
-        BucketRecord latest = readRecord();
+        CitedPlacements cited = CitedPlacements.readFrom(session.formatStore, session.cluster, session.environment);
+        int requiredNumber = Math.max(cited.getMaxRecordNumber(), session.records.findHighestListedNumber());
+        BucketRecord latest = session.readRecord();
         checkArgument(
                 cited.getMaxBucketIndex() < latest.getBucketCount(),
                 "an epoch uses bucket %s, but %s",
@@ -179,31 +148,33 @@ public final class BucketEditor {
      * No container can leave such a bucket without a repair, so there is nothing to wait for.
      */
     public void retireLostChunkBuckets(List<Integer> indexes) {
-        var _ = updateRecord((base, buckets) -> {
+        var _ = session.updateRecord((base, buckets) -> {
             for (int index : indexes.stream().distinct().sorted().toList()) {
-                if (index == base.formatBucketCount() + buckets.size() && isCopy()) {
+                if (index == base.formatBucketCount() + buckets.size() && session.isCopy()) {
                     buckets.add(createRetiredEntry(base, index));
                     continue;
                 }
                 AddedBucket entry = requireAddedBucket(base, index);
                 if (entry.role() == Role.CHUNK && entry.state() != State.RETIRED) {
                     checkArgument(
-                            !isUsable(base, index), "bucket %s holds chunks and answers, so it is not lost", index);
+                            !session.isUsable(base, index),
+                            "bucket %s holds chunks and answers, so it is not lost",
+                            index);
                     buckets.set(index - base.formatBucketCount(), entry.withState(State.RETIRED));
                 }
             }
             if (!buckets.equals(base.addedBuckets())) {
-                var _ = establishStoreId(base, /* mayTakeOver= */ false, Status::verifyKnown);
+                var _ = session.establishStoreId(base, /* mayTakeOver= */ false, Status::verifyKnown);
             }
         });
-        if (isCopy()) {
-            var _ = createCitedRecords();
+        if (session.isCopy()) {
+            var _ = session.createCitedRecords();
         }
     }
 
     /** Records the unused indexes below {@code endIndex} as retired, so that the next added bucket of a restored store gets that index. */
     public void skipIndexesBelow(int endIndex) {
-        var _ = updateRecord((base, buckets) -> {
+        var _ = session.updateRecord((base, buckets) -> {
             for (int index = base.getBucketCount(); index < endIndex; index++) {
                 buckets.add(createRetiredEntry(base, index));
             }
@@ -216,8 +187,8 @@ public final class BucketEditor {
                 Role.CHUNK,
                 State.RETIRED,
                 UNKNOWN_URI,
-                originCheck.readOrigin(),
-                establishStoreId(base, /* mayTakeOver= */ false, Status::verifyKnown),
+                session.originCheck.readOrigin(),
+                session.establishStoreId(base, /* mayTakeOver= */ false, Status::verifyKnown),
                 /* unsafeAccepted= */ false);
     }
 
@@ -227,7 +198,7 @@ public final class BucketEditor {
      * @param lost whether the retirement gives up the logs that only these buckets have
      */
     public void verifyRetirement(List<Integer> indexes, boolean lost) {
-        BucketRecord latest = readRecord();
+        BucketRecord latest = session.readRecord();
         List<Integer> active = latest.listActive(Role.LOG);
         List<Integer> leaving = active.stream().filter(indexes::contains).toList();
         if (lost && !leaving.isEmpty()) {
@@ -245,40 +216,24 @@ public final class BucketEditor {
             return;
         }
         if (lost) {
-            checkArgument(!isUsable(latest, index), "bucket %s answers; retire or replace it without --lost", index);
+            checkArgument(
+                    !session.isUsable(latest, index), "bucket %s answers; retire or replace it without --lost", index);
         } else if (latest.listActive(Role.LOG).equals(List.of(index))) {
             checkArgument(
-                    isUsable(latest, index),
+                    session.isUsable(latest, index),
                     "bucket %s is the only log bucket, and is unreachable. Restore it, or pass --lost to give up the appends that only it has",
                     index);
         }
     }
 
-    private boolean isUsable(BucketRecord buckets, int index) {
-        AddedBucket entry = requireAddedBucket(buckets, index);
-        if (addedOwnership.listUnrelocated(buckets).contains(index)) {
-            return false;
-        }
-        ObjectStore bucket = openBucket(entry.uri());
-        try {
-            return Rereader.withBackoff(environment)
-                    .rereadOnFailure(() -> records.readIdentity(bucket)
-                            .orElseThrow(() ->
-                                    CorruptObjectException.forMissingObject(ClusterRecord.KEY, "every bucket has it")))
-                    .equals(entry.id());
-        } catch (ObjectStoreException | CorruptObjectException | IncompatibleStoreException _) {
-            return false;
-        }
-    }
-
     /** Creates the copy of the latest record, if its change was interrupted before that. */
     public void completeLastChange() {
-        var _ = updateRecord((_, _) -> {});
+        var _ = session.updateRecord((_, _) -> {});
     }
 
     /** Ends the retirement of bucket {@code index}. The caller has verified that no container needs it, or can still choose it. */
     public BucketRecord completeRetirement(int index) {
-        return updateRecord((base, buckets) -> {
+        return session.updateRecord((base, buckets) -> {
             AddedBucket bucket = requireAddedBucket(base, index);
             checkArgument(bucket.state() != State.ACTIVE, "bucket %s is active", index);
             buckets.set(index - base.formatBucketCount(), bucket.withState(State.RETIRED));
@@ -294,286 +249,17 @@ public final class BucketEditor {
      * @param safetyCheck may write probe objects in the bucket, and throws to refuse it
      */
     public BucketRecord relocateBucket(int index, String uri, boolean takeOver, Runnable safetyCheck) {
-        records.fillGaps();
-        BucketRecord relocated = recordLocation(index, uri, takeOver, safetyCheck);
-        return takeOver || isCopy() ? createCitedRecords() : relocated;
-    }
-
-    private BucketRecord recordLocation(int index, String uri, boolean takeOver, Runnable safetyCheck) {
-        return updateRecord((base, buckets) -> {
-            ObjectStore target = openBucket(uri);
-            if (takeOver && index >= 0 && index < base.formatBucketCount()) {
-                checkArgument(
-                        target.getUri().equals(formatUris.get(index)),
-                        "the store lists bucket %s at %s",
-                        index,
-                        formatUris.get(index));
-                var _ = establishStoreId(base, /* mayTakeOver= */ true, _ -> {});
-                return;
-            }
-            boolean isUnlisted = index == base.getBucketCount() && (takeOver || isCopy());
-            if (isUnlisted) {
-                buckets.add(inferEntry(base, uri));
-            }
-            AddedBucket entry = requireAddedBucket(createSuccessor(base, buckets), index);
-            checkArgument(entry.state() != State.RETIRED, "bucket %s is retired, and needs no relocation", index);
-            checkArgument(
-                    records.readIdentity(target).equals(Optional.of(entry.id())),
-                    "%s is neither bucket %s nor a copy of it; for a lost log bucket, run 'epochstore bucket replace'",
-                    uri,
-                    index);
-            if (takeOver) {
-                safetyCheck.run();
-            }
-            boolean hasMovedWithStore =
-                    !isUnlisted && originCheck.sharesServer(target) && originCheck.hasOrigin(entry.origin());
-            UUID storeId = establishStoreId(
-                    base,
-                    /* mayTakeOver= */ false,
-                    status -> {
-                        if (!takeOver && !hasMovedWithStore) {
-                            status.verifyKnown();
-                        }
-                        // A refused command must not change the id of a store that may be the original.
-                        if (!takeOver && status.relation() == Relation.UNKNOWN) {
-                            verifyUnowned(addedOwnership.readOwner(target), entry, hasMovedWithStore);
-                        }
-                    });
-            boolean isRelocated =
-                    !isUnlisted && !addedOwnership.listUnrelocated(base).contains(index);
-            if (isRelocated && !entry.uri().equals(uri) && !isUnaccepted()) {
-                checkArgument(
-                        takeOver
-                                && !isUsable(base, index)
-                                && addedOwnership.readOwner(target).hasRecordedOrigin()
-                                && tryAcquireStore(),
-                        "nodes may be using bucket %s at %s. A copy of it needs a copy of the whole store. If only its endpoint has"
-                                + " changed, and the previous one is gone, stop all nodes and pass --take-over",
-                        index,
-                        entry.uri());
-                markAsRestored(entry, target, storeId);
-            }
-            boolean isRecorded = isRelocated && entry.uri().equals(uri);
-            // Without an owner record, a bucket belongs to the store that added it.
-            boolean hasAddedBucket = isRecorded
-                    || Optional.ofNullable(entry.storeId())
-                            .or(() -> storeOwnership.inferStoreId(base, entry.origin()))
-                            .equals(Optional.of(storeId));
-            claimBucket(uri, storeId, owner -> {
-                if (!takeOver && (owner.latest().isPresent() || isUnlisted || !hasAddedBucket)) {
-                    verifyUnowned(owner, entry, hasMovedWithStore);
-                }
-            });
-            if (!takeOver) {
-                // Only now is the bucket known to be no other store's.
-                safetyCheck.run();
-            }
-            if (!isRecorded || (unsafeAccepted && !entry.unsafeAccepted())) {
-                buckets.set(
-                        index - base.formatBucketCount(),
-                        new AddedBucket(
-                                entry.id(),
-                                entry.role(),
-                                entry.state(),
-                                uri,
-                                originCheck.readOrigin(),
-                                storeId,
-                                unsafeAccepted));
-            }
-        });
-    }
-
-    /** An outdated disk snapshot looks like the original at a new endpoint, so nodes must treat {@code bucket} like a restored one. */
-    private void markAsRestored(AddedBucket entry, ObjectStore bucket, UUID storeId) {
-        BucketOwner owner;
-        do {
-            owner = addedOwnership.readOwner(bucket);
-            if (!owner.belongsTo(storeId)) {
-                throw AddedBucketOwnership.newForeignBucketError(bucket.getUri());
-            }
-        } while (!owner.tryRecordAsRestored(storeId));
-        checkArgument(
-                addedOwnership.isRestored(entry, bucket),
-                "%s sends no Last-Modified times, so nodes could not tell that it has moved",
-                bucket.getUri());
-    }
-
-    /**
-     * Returns the entry of the bucket at {@code uri}, which a lost successor of {@code base} has added. A log bucket is retiring,
-     * since nothing shows which others it has replaced or joined.
-     */
-    private AddedBucket inferEntry(BucketRecord base, String uri) {
-        int index = base.getBucketCount();
-        ObjectStore bucket = openBucket(uri);
-        UUID id = records.readIdentity(bucket)
-                .filter(found -> base.addedBuckets().stream()
-                        .noneMatch(other -> other.id().equals(found)))
-                .filter(_ -> findKey(bucket, _ -> true).map(ChunkKey::bucket).orElse(index) == index)
-                .orElseThrow(
-                        () -> new IllegalArgumentException(uri + " is neither bucket " + index + " nor a copy of it"));
-        boolean holdsChunks = findKey(bucket, key -> !(key instanceof LogKey || key instanceof FenceKey))
-                        .isPresent()
-                || CitedPlacements.readFrom(formatStore, cluster, environment).hasJournalIn(index);
-        return new AddedBucket(
-                id,
-                holdsChunks ? Role.CHUNK : Role.LOG,
-                holdsChunks ? State.ACTIVE : State.RETIRING,
-                uri,
-                originCheck.readOrigin(),
-                /* storeId= */ null,
-                unsafeAccepted);
-    }
-
-    private static Optional<ChunkKey> findKey(ObjectStore bucket, Predicate<ChunkKey> filter) {
-        return KeyListing.streamKeys(bucket, "")
-                .flatMap(key -> ChunkKey.parse(key).stream())
-                .filter(filter)
-                .findFirst();
-    }
-
-    /** Repeats the latest record up to the highest number that an epoch cites, which its takeover requires. */
-    private BucketRecord createCitedRecords() {
-        int citedNumber =
-                CitedPlacements.readFrom(formatStore, cluster, environment).getMaxRecordNumber();
-        BucketRecord latest = readRecord();
-        while (latest.number() < citedNumber) {
-            var _ = records.tryCreate(createSuccessor(latest, latest.addedBuckets()));
-            latest = readRecord();
-        }
-        return latest;
-    }
-
-    /** Returns whether the first format bucket is a copy or was restored, be that accepted or not. */
-    private boolean isCopy() {
-        return addedOwnership
-                .readOwner(originCheck.bucket())
-                .latest()
-                .filter(store -> store.lineage() != Lineage.ORIGINAL || !originCheck.hasOrigin(store.origin()))
-                .isPresent();
-    }
-
-    /**
-     * Throws unless the bucket of {@code owner} is a copy that no store has claimed.
-     *
-     * @param hasMovedWithStore whether one server has it and the first format bucket, with their original names and creation
-     *     times. That server is then a snapshot of both, or has the originals of both
-     */
-    private void verifyUnowned(BucketOwner owner, AddedBucket entry, boolean hasMovedWithStore) {
-        ObjectStore target = owner.check().bucket();
-        Relation relation = owner.latest()
-                .map(recorded -> owner.check().findRelation(recorded.origin(), recorded.uris()))
-                .orElseGet(() -> {
-                    ObjectStore original = connector.openBucket(entry.uri());
-                    return original.getName().equals(target.getName())
-                            ? owner.check().findRelation(List.of(original.getUri()))
-                            : Relation.COPY;
-                });
-        if (!relation.mayBeSeparate()) {
-            throw AddedBucketOwnership.newForeignBucketError(target.getUri());
-        }
-        checkArgument(
-                relation == Relation.COPY || hasMovedWithStore,
-                "%s may be the bucket of another store, whose recorded endpoint does not answer. If it is a copy, or that"
-                        + " store will never run again, pass --take-over",
-                target.getUri());
-    }
-
-    /** Makes the format buckets record their store id, unless {@code verifier} throws or running nodes would lose it. */
-    private UUID establishStoreId(BucketRecord base, boolean mayTakeOver, Consumer<Status> verifier) {
-        return storeOwnership.establishStoreId(base, _ -> false, _ -> mayTakeOver, status -> {
-            verifier.accept(status);
-            // A port forward to the original looks like a snapshot if the recorded endpoints do not reach the original.
-            if (status.relation().mayBeSeparate()
-                    && originCheck.hasOrigin(status.owner().origin())) {
-                checkArgument(
-                        tryAcquireStore(),
-                        "nodes are using the store %s through another endpoint, so it is no copy. Use the URIs of those nodes",
-                        formatUris);
-            }
-        });
-    }
-
-    /** Requests the store as another ZooKeeper ensemble would. Returns false if a running node refuses. */
-    private boolean tryAcquireStore() {
-        long ensembleId = environment.random().nextLong();
-        int number = ensembles.findLatestNumber() + 1;
-        ensembles.createIfAbsent(
-                number, new EnsembleRecord(ensembleId, /* granted= */ false, EnsembleRecord.COMMAND_NODE_ID));
-        environment.scheduler().sleep(EnsembleRecords.REQUEST_TIMEOUT);
-        var grant = new EnsembleRecord(ensembleId, /* granted= */ true, EnsembleRecord.COMMAND_NODE_ID);
-        ensembles.createIfAbsent(number + 1, grant);
-        return Rereader.withBackoff(environment)
-                .rereadOnFailure(() -> ensembles.requireRecord(number + 1))
-                .equals(grant);
-    }
-
-    private boolean isUnaccepted() {
-        return addedOwnership
-                .readOwner(originCheck.bucket())
-                .latest()
-                .filter(store -> store.lineage() == Lineage.UNACCEPTED_COPY)
-                .isPresent();
-    }
-
-    /** Records {@code storeId} in the bucket at {@code uri}. If it is not yet the owner, {@code verifier} may refuse. */
-    private void claimBucket(String uri, UUID storeId, Consumer<BucketOwner> verifier) {
-        ObjectStore bucket = openBucket(uri);
-        while (true) {
-            BucketOwner owner = addedOwnership.readOwner(bucket);
-            if (!owner.belongsTo(storeId)) {
-                verifier.accept(owner);
-            } else if (owner.latest().orElseThrow().uris().contains(bucket.getUri())) {
-                return;
-            }
-            if (owner.tryRecord(storeId, Lineage.ORIGINAL, List.of())) {
-                return;
-            }
-        }
-    }
-
-    /** {@code change} modifies a list of the added buckets of the latest record, again if another editor was first. */
-    private BucketRecord updateRecord(BiConsumer<BucketRecord, List<AddedBucket>> change) {
-        while (true) {
-            BucketRecord base = readRecord();
-            List<AddedBucket> buckets = new ArrayList<>(base.addedBuckets());
-            change.accept(base, buckets);
-            if (buckets.equals(base.addedBuckets())) {
-                // An interrupted change may have stored the record without its copy.
-                if (base.number() > 0) {
-                    var _ = records.tryCreate(base);
-                }
-                return base;
-            }
-            BucketRecord next = createSuccessor(base, buckets);
-            if (records.tryCreate(next)) {
-                return next;
-            }
-        }
-    }
-
-    private static BucketRecord createSuccessor(BucketRecord base, List<AddedBucket> buckets) {
-        return new BucketRecord(base.number() + 1, base.formatBucketCount(), buckets);
-    }
-
-    private static AddedBucket requireAddedBucket(BucketRecord base, int index) {
-        checkArgument(
-                index >= 0 && index < base.getBucketCount(),
-                "there is no bucket %s; the indexes are 0 to %s",
-                index,
-                base.getBucketCount() - 1);
-        return base.findAddedBucket(index)
-                .orElseThrow(() -> new IllegalArgumentException(
-                        "bucket " + index + " is a format bucket, which only the setting 'store' names"));
+        return new BucketRelocator(session, unsafeAccepted).relocateBucket(index, uri, takeOver, safetyCheck);
     }
 
     /** A paused owner could commit to a retired bucket that was emptied, so its location is never accepted again. */
     private boolean isNew(String uri, Role role, List<AddedBucket> buckets) {
-        ObjectStore candidate = connector.openBucket(uri);
+        ObjectStore candidate = session.connector.openBucket(uri);
         for (AddedBucket other : buckets) {
             if (other.uri().equals(UNKNOWN_URI)) {
                 continue;
             }
-            ObjectStore known = connector.openBucket(other.uri());
+            ObjectStore known = session.connector.openBucket(other.uri());
             if (known.getName().equals(candidate.getName())
                     && known.getEndpoint().equals(candidate.getEndpoint())) {
                 checkArgument(other.state() == State.ACTIVE, "%s has been retired, and cannot be used again", uri);
@@ -590,8 +276,8 @@ public final class BucketEditor {
 
     /** Returns the id of the bucket, which an interrupted change may already have created. */
     private UUID establishIdentity(String uri) {
-        ObjectStore bucket = openBucket(uri);
-        var _ = records.readIdentity(bucket);
+        ObjectStore bucket = session.openBucket(uri);
+        var _ = session.records.readIdentity(bucket);
         checkArgument(
                 chunksAccepted
                         || KeyListing.streamKeys(bucket, "")
@@ -600,15 +286,14 @@ public final class BucketEditor {
                                         || ProbeObjects.isProbeKey(key)),
                 "%s is not empty",
                 uri);
-        records.createIdentity(
+        session.records.createIdentity(
                 bucket,
-                new UUID(environment.random().nextLong(), environment.random().nextLong()));
-        return records.readIdentity(bucket)
+                new UUID(
+                        session.environment.random().nextLong(),
+                        session.environment.random().nextLong()));
+        return session.records
+                .readIdentity(bucket)
                 .orElseThrow(() ->
                         CorruptObjectException.forMissingObject(ClusterRecord.KEY, "it was just created in " + uri));
-    }
-
-    private ObjectStore openBucket(String uri) {
-        return connector.openRetryingBucket(uri, environment);
     }
 }

@@ -16,12 +16,13 @@ final class RequestTracker {
 
     private static final int FAILURE_MILLIS = 60_000;
 
-    // The long-term median moves by one step for each response, and never exceeds its initial value.
+    // The long-term median moves by one step for each response, up to a maximum. It starts at 0, because the large
+    // chunks of a log that counts as slow delay the reads that could show otherwise.
     private static final double LONG_TERM_STEP_MILLIS = 1.0 / 64;
     private static final double MAX_LONG_TERM_MILLIS = 26;
 
     @GuardedBy("this")
-    private double longTermMedianMillis = MAX_LONG_TERM_MILLIS;
+    private double longTermMedianMillis;
 
     @GuardedBy("this")
     private final int[] samplesMillis = new int[SAMPLE_COUNT];

@@ -61,6 +61,8 @@ record Scrubber(
         verifyNothingIsKept();
         // An object that a fenced owner or a repeated PUT has created has no mark.
         auditor.auditEpochs(Format.FIRST_EPOCH, request.auditToken);
+        // That audit may have omitted a log bucket, also in an earlier attempt with the same token.
+        auditor.auditLogBuckets();
         collector.collectAll();
         collector.verifyNoMarkSkipped();
         // The collector itself can quarantine a log chunk.

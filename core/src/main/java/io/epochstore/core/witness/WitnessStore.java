@@ -10,14 +10,14 @@ import java.util.concurrent.CompletableFuture;
  * makes one attempt, and throws {@link WitnessUnavailableException} if its outcome is unknown.
  */
 public interface WitnessStore {
-    /** A container's register. A successful write increments {@code version}. */
+    /** A container's register. A successful write increments {@code version}, which wraps and skips -1. */
     record Register(int containerId, WitnessRecord content, int version) {
         Register withContent(WitnessRecord next) {
             return new Register(containerId, next, version);
         }
 
-        Register withNextVersion() {
-            return new Register(containerId, content, version + 1);
+        public Register withNextVersion() {
+            return new Register(containerId, content, version == -2 ? 0 : version + 1);
         }
     }
 

@@ -160,7 +160,7 @@ class MonitoredBucketsTest {
     }
 
     @Test
-    void logStaysFastThroughABusySecondButNotThroughALastingSlowdown() {
+    void logIsFastThroughABusyStartAndABusySecondButNotThroughALastingSlowdown() {
         runScenario(1, fixture -> {
             fixture.editor.changeBuckets(Role.LOG, List.of("a"), List.of());
             MonitoredBuckets buckets = fixture.startNode();
@@ -172,6 +172,7 @@ class MonitoredBucketsTest {
                 return FenceLease.isLogFast(buckets);
             };
 
+            assertThat(isFastAfterReads.test(200, 40)).isTrue();
             assertThat(isFastAfterReads.test(1500, 3)).isTrue();
             assertThat(isFastAfterReads.test(200, 40)).isTrue();
             assertThat(isFastAfterReads.test(1000, 40)).isFalse();

@@ -1,7 +1,10 @@
 package io.epochstore.core.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Splitter;
 import com.google.common.io.BaseEncoding;
+import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,7 +15,6 @@ import java.util.TreeMap;
 
 /** A text file of stored objects: for each, a line with its key, lines of hexadecimal content, and an empty line. */
 public final class ObjectArchive {
-    private static final Path DIRECTORY = Path.of("src/test/resources");
     private static final BaseEncoding ENCODING =
             BaseEncoding.base16().lowerCase().withSeparator("\n", 96);
 
@@ -24,7 +26,9 @@ public final class ObjectArchive {
             for (String entry : Splitter.on("\n\n")
                     .omitEmptyStrings()
                     .split(String.join(
-                            "\n", Files.readAllLines(DIRECTORY.resolve("format-v" + formatVersion, fileName))))) {
+                            "\n",
+                            Resources.readLines(
+                                    Resources.getResource("format-v" + formatVersion + "/" + fileName), UTF_8)))) {
                 int keyLength = entry.indexOf('\n');
                 objects.put(entry.substring(0, keyLength), ENCODING.decode(entry.substring(keyLength)));
             }

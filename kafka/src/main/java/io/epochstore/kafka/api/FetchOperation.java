@@ -2,7 +2,6 @@ package io.epochstore.kafka.api;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.kafka.partition.Partition;
 import io.epochstore.kafka.partition.PartitionReader;
 import io.epochstore.kafka.partition.PartitionTail;
@@ -45,6 +44,9 @@ final class FetchOperation {
     /** Leaves time for the response before a client's default request timeout of 30 s. */
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
+    /** A charge is repeated, because it also evicts the clients that have stalled meanwhile. */
+    private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(10);
+
     private final BrokerContext context;
     private final Request request;
     private final FetchRequestData body;
@@ -68,9 +70,6 @@ final class FetchOperation {
 
         @Nullable
         CompletableFuture<Partition.State> load;
-
-        @Nullable
-        KafkaStorageException memoryRefusal;
 
         /** Whether the pending load of the state is linearizable. */
         boolean confirming;
@@ -127,7 +126,7 @@ final class FetchOperation {
         resolvePartitions(response);
         waitForRecords(waitDeadline);
         if (!request.getDisconnection().isDone()) {
-            readRecords();
+            readRecords(waitDeadline);
             planReadAhead();
         }
         return response;
@@ -255,7 +254,7 @@ final class FetchOperation {
     }
 
     /** The first partition that has records may exceed the limits by one batch, so that a consumer always makes progress. */
-    private void readRecords() {
+    private void readRecords(Deadline waitDeadline) {
         long remainingBytes = Math.clamp(body.maxBytes(), 0, MAX_RESPONSE_BYTES);
         List<Item> selected = new ArrayList<>();
         for (Item item : items) {
@@ -267,34 +266,40 @@ final class FetchOperation {
                 selected.add(item);
             }
         }
-        Deadline deadline = BrokerContext.createDeadline(READ_TIMEOUT);
-        context.mapInParallel(request, selected, item -> {
-            try {
-                PartitionReader reader = context.openReader(request, item.partition, deadline);
-                PartitionReader.Batches batches = reader.readBatches(
-                        requireNonNull(item.state),
-                        item.query.fetchOffset(),
-                        item.maxBytes,
-                        item.equals(selected.getFirst()));
-                request.addReleaseAction(() -> request.getSession().deliveries().releaseBuffer(batches.bytes()));
-                item.nextPosition = OptionalLong.of(batches.endPosition());
-                return item.answer.setRecords(MemoryRecords.readableRecords(
-                        batches.bytes().nioBuffer().slice()));
-            } catch (KafkaStorageException refusal) {
-                item.memoryRefusal = refusal;
-                return item.answer;
-            } catch (RuntimeException failure) {
-                return setError(item.topicName, item.answer, failure);
-            }
-        });
+        Deadline readDeadline = BrokerContext.createDeadline(READ_TIMEOUT);
+        List<Boolean> results = context.mapInParallel(
+                request, selected, item -> tryReadPartition(item, item.equals(selected.getFirst()), readDeadline));
         // A smaller response is progress, and the consumer's next request starts with the omitted partitions.
-        if (selected.stream().allMatch(item -> item.getResponseBytes() == 0)) {
-            for (Item item : selected) {
-                if (item.memoryRefusal != null) {
-                    setError(item.topicName, item.answer, item.memoryRefusal);
-                }
-            }
+        if (results.contains(false) && !hasErrors && selected.stream().allMatch(item -> item.getResponseBytes() == 0)) {
+            request.waitIfMemoryPermits(() -> readWhenMemoryIsFree(selected.getFirst(), waitDeadline));
         }
+    }
+
+    /** An error would make the consumer request metadata and repeat the fetch without a backoff. */
+    private void readWhenMemoryIsFree(Item item, Deadline waitDeadline) {
+        boolean isAnswered = false;
+        while (!isAnswered
+                && !waitDeadline.isExpired()
+                && !context.environment().scheduler().awaitCompletion(request.getDisconnection(), MEMORY_RETRY_DELAY)) {
+            isAnswered = tryReadPartition(item, /* mayExceedLimit= */ true, BrokerContext.createDeadline(READ_TIMEOUT));
+        }
+    }
+
+    /** Puts the records or an error into the answer, or returns false if the budget has no room for them. */
+    private boolean tryReadPartition(Item item, boolean mayExceedLimit, Deadline deadline) {
+        try {
+            PartitionReader.Batches batches = context.openReader(request, item.partition, deadline)
+                    .readBatches(requireNonNull(item.state), item.query.fetchOffset(), item.maxBytes, mayExceedLimit);
+            request.addReleaseAction(() -> request.getSession().deliveries().releaseBuffer(batches.bytes()));
+            item.nextPosition = OptionalLong.of(batches.endPosition());
+            item.answer.setRecords(
+                    MemoryRecords.readableRecords(batches.bytes().nioBuffer().slice()));
+        } catch (KafkaStorageException _) {
+            return false;
+        } catch (RuntimeException failure) {
+            setError(item.topicName, item.answer, failure);
+        }
+        return true;
     }
 
     /** A consumer moves the partitions that have returned records to the end of its next request. */
@@ -310,10 +315,9 @@ final class FetchOperation {
                         items.stream().mapToLong(Item::getResponseBytes).sum());
     }
 
-    @CanIgnoreReturnValue
-    private PartitionData setError(String topicName, PartitionData answer, RuntimeException failure) {
+    private void setError(String topicName, PartitionData answer, RuntimeException failure) {
         hasErrors = true;
-        return answer.setErrorCode(
+        answer.setErrorCode(
                 context.mapPartitionFailure(request, topicName, failure).error().code());
     }
 }

@@ -1,6 +1,5 @@
 package io.epochstore.kafka.api;
 
-import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.kafka.batch.BatchValidator;
 import io.epochstore.kafka.batch.BatchView;
 import io.epochstore.kafka.partition.AppendReceipt;
@@ -67,8 +66,7 @@ record ProduceHandler(BrokerContext context) {
             for (PartitionProduceData partition : topic.partitionData()) {
                 PartitionProduceResponse answer = new PartitionProduceResponse().setIndex(partition.index());
                 topicResponse.partitionResponses().add(answer);
-                awaitAppendBudget(request, budgetDeadline);
-                appends.add(startAppend(request, body, resolver, topic.name(), partition));
+                appends.add(startAppend(request, body, resolver, topic.name(), partition, budgetDeadline));
                 answers.add(appends.getLast()
                         .handle((receipt, failure) -> failure == null
                                 ? answer.setBaseOffset(receipt.baseOffset())
@@ -94,21 +92,22 @@ record ProduceHandler(BrokerContext context) {
     }
 
     /**
-     * Connections resume reading together, so their requests can overdraw the budget until batches are refused. That costs a producer all its requests in
-     * flight and a backoff, which is far more than this wait. A light tenant may use the overdraft.
+     * Returns the bytes that it has charged to the append budget, until the container charges the batch itself. A refusal by the container
+     * costs a producer all its requests in flight and a backoff, which is far more than this wait. A light tenant may use the overdraft.
      */
-    private void awaitAppendBudget(Request request, Deadline deadline) {
-        MemoryBudget budget = context.appendBudget();
-        if (budget.getFreeBytes() < 0 && !budget.isLight(request.getSession().getTenant())) {
-            CompletableFuture<Void> availability = budget.whenAvailable();
-            CompletableFuture<?> end = CompletableFuture.anyOf(availability, request.getAbortion());
-            EvictingBudget.Account frames = request.getSession().requests().account();
-            while (!deadline.isExpired()
-                    && !context.environment().scheduler().awaitCompletion(end, PROGRESS_INTERVAL)) {
-                frames.recordTransfer(frames.getChargedBytes());
-            }
-            availability.cancel(false);
+    private int reserveAppendBudget(Request request, int sizeBytes, Deadline deadline) {
+        if (context.appendBudget().staysLight(request.getSession().getTenant(), sizeBytes)) {
+            return 0;
         }
+        CompletableFuture<Void> grant = context.appendBudget().acquire(sizeBytes);
+        EvictingBudget.Account frames = request.getSession().requests().account();
+        while (!grant.isDone()
+                && !deadline.isExpired()
+                && !request.getAbortion().isDone()) {
+            frames.recordTransfer(frames.getChargedBytes());
+            context.environment().scheduler().awaitCompletion(grant, PROGRESS_INTERVAL);
+        }
+        return grant.cancel(false) ? 0 : sizeBytes;
     }
 
     private CompletableFuture<AppendReceipt> startAppend(
@@ -116,17 +115,19 @@ record ProduceHandler(BrokerContext context) {
             ProduceRequestData body,
             TopicResolver resolver,
             String topicName,
-            PartitionProduceData data) {
+            PartitionProduceData data,
+            Deadline budgetDeadline) {
         ByteBuf records = request.getRecordBytes(data.records());
         var header = new BatchView(records, records.readerIndex());
         if (records.readableBytes() < BatchView.HEADER_BYTES || header.getProducerId() == BatchView.NO_PRODUCER_ID) {
-            return submitBatch(request, body, resolver, topicName, data, /* isOldest= */ false);
+            return submitBatch(request, body, resolver, topicName, data, budgetDeadline, /* isOldest= */ false);
         }
         ProducerRetries retries = request.getSession().producerRetries();
         var key = new ProducerRetries.Key(topicName, data.index(), header.getProducerId(), header.getProducerEpoch());
         int sequence = header.getBaseSequence();
         boolean isOldest = retries.recordArrival(key, sequence);
-        CompletableFuture<AppendReceipt> result = submitBatch(request, body, resolver, topicName, data, isOldest);
+        CompletableFuture<AppendReceipt> result =
+                submitBatch(request, body, resolver, topicName, data, budgetDeadline, isOldest);
         var answer = new CompletableFuture<AppendReceipt>();
         Futures.addCallback(
                 result,
@@ -146,6 +147,7 @@ record ProduceHandler(BrokerContext context) {
             TopicResolver resolver,
             String topicName,
             PartitionProduceData data,
+            Deadline budgetDeadline,
             boolean isOldest) {
         try {
             if (body.transactionalId() != null) {
@@ -164,9 +166,13 @@ record ProduceHandler(BrokerContext context) {
                             : OptionalLong.empty(),
                     request.getSession().requests());
             context.environment().scheduler().yieldThread();
+            int reservedBytes = reserveAppendBudget(request, batch.getSizeBytes(), budgetDeadline);
             request.retainFrame();
             request.getSession().produceWindow().addBatch(partition);
-            return partition.getWriter().appendBatch(batch, isOldest, request::releaseFrame);
+            return partition.getWriter().appendBatch(batch, isOldest, () -> {
+                request.releaseFrame();
+                context.appendBudget().release(reservedBytes);
+            });
         } catch (RuntimeException failure) {
             return CompletableFuture.failedFuture(failure);
         }

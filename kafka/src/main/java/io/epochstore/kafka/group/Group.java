@@ -19,7 +19,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.apache.kafka.common.errors.NotCoordinatorException;
@@ -114,8 +113,7 @@ public final class Group {
 
     public <T> CompletableFuture<T> execute(Consistency consistency, Operation<T> operation) {
         if (unloaded || deleting) {
-            return CompletableFuture.failedFuture(
-                    new CoordinatorLoadInProgressException("the group is being unloaded"));
+            return CompletableFuture.failedFuture(new NotCoordinatorException("the group is being unloaded"));
         }
         CoordinatorResult<T, CoordinatorRecord> result;
         try {
@@ -164,8 +162,7 @@ public final class Group {
     /** Deletes the segment of a group without members, so that the group is restored together with it. */
     public CompletableFuture<?> delete() {
         if (unloaded || deleting) {
-            return CompletableFuture.failedFuture(
-                    new CoordinatorLoadInProgressException("the group is being unloaded"));
+            return CompletableFuture.failedFuture(new NotCoordinatorException("the group is being unloaded"));
         }
         if (findListing().isEmpty() || hasMembers()) {
             ApiException refusal = hasMembers()

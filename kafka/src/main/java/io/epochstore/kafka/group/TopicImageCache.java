@@ -9,7 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,8 @@ public final class TopicImageCache {
         environment.scheduler().awaitCompletion(startRefresh(topicNames), WAIT_TIMEOUT);
         synchronized (this) {
             if (image == null) {
-                throw new CoordinatorLoadInProgressException("the topics have not been read yet");
+                // The Java client's poll throws for COORDINATOR_LOAD_IN_PROGRESS in a response to SyncGroup.
+                throw new CoordinatorNotAvailableException("the topics have not been read yet");
             }
             return image;
         }

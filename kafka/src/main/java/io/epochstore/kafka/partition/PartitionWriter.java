@@ -14,6 +14,7 @@ import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.SerialExecutor;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionWriter {
     private static final AtomicLong GENERATION_COUNT = new AtomicLong();
 
+    /** How long the batches of former leaders enlarge a producer's state. The Java client stops resending after 2 minutes by default. */
+    private static final Duration INHERITED_BATCH_RETENTION = Duration.ofMinutes(5);
+
     /** A producer's cached state, which is valid in one generation. */
     record ProducerKey(long generationSerial, long producerId) {}
 
@@ -51,6 +55,12 @@ public final class PartitionWriter {
 
     private @Nullable Generation generation;
     private boolean opening;
+
+    /** Null until the first generation. */
+    private @Nullable Inheritance inheritance;
+
+    /** The end of the batches that former leaders have stored, and the time until which their retries are expected. */
+    private record Inheritance(long endOffset, long expiryNanos) {}
 
     private static final class PendingBatch {
         final BatchView batch;
@@ -166,6 +176,11 @@ public final class PartitionWriter {
                 result -> {
                     opening = false;
                     generation = result;
+                    if (inheritance == null) {
+                        inheritance = new Inheritance(
+                                result.state.tail().endOffset(),
+                                clock.nanoTime() + INHERITED_BATCH_RETENTION.toNanos());
+                    }
                     queue.forEach(pending -> acquireProducer(result, pending));
                     applyQueuedBatches();
                 },
@@ -297,12 +312,19 @@ public final class PartitionWriter {
             if (violation.isPresent()) {
                 return confirmRefusal(current, batch.getProducerId(), state, violation.get());
             }
-            producer.state = state.appendBatch(batch, receipt);
+            producer.state = state.appendBatch(batch, receipt, getInheritedEndOffset(current));
             puts.add(new AttributeUpdate.Put(
                     new AttributeKey(PartitionTail.PRODUCER_NAMESPACE, batch.getProducerId()),
                     producer.state.encode()));
         }
         return submitAppend(current, batch, puts).thenApply(_ -> receipt);
+    }
+
+    /** Returns 0 once they have expired. The result is at most the end of {@code current}, which a restore can lower. */
+    private long getInheritedEndOffset(Generation current) {
+        return inheritance == null || clock.nanoTime() - inheritance.expiryNanos() > 0
+                ? 0
+                : Math.min(inheritance.endOffset(), current.state.tail().endOffset());
     }
 
     /**

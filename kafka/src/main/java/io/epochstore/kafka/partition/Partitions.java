@@ -15,7 +15,7 @@ import io.epochstore.runtime.Environment;
 public final class Partitions {
     // Estimated heap sizes.
     private static final int PARTITION_BYTES = 1536;
-    private static final int PRODUCER_BYTES = 512;
+    private static final int PRODUCER_BYTES = 1024;
 
     private final LocalContainers containers;
     private final Environment environment;

@@ -1,5 +1,7 @@
 package io.epochstore.kafka.partition;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.epochstore.core.api.AttributeValue;
 import io.epochstore.kafka.batch.BatchView;
 import java.util.ArrayList;
@@ -16,8 +18,11 @@ import org.apache.kafka.common.errors.OutOfOrderSequenceException;
  * @param batches oldest first; empty for a producer that has stored nothing
  */
 record ProducerState(long epoch, List<StoredBatch> batches) {
-    /** The most requests that an idempotent producer has in flight. */
-    private static final int MAX_BATCH_COUNT = 5;
+    /** The most requests that an idempotent producer has in flight to one node. */
+    private static final int WINDOW_BATCH_COUNT = 5;
+
+    /** The windows of three former leaders. */
+    private static final int MAX_INHERITED_BATCH_COUNT = 3 * WINDOW_BATCH_COUNT;
 
     private static final int FIELDS_PER_BATCH = 3;
 
@@ -85,11 +90,21 @@ record ProducerState(long epoch, List<StoredBatch> batches) {
                 mayContinue ? new UnprovedSequenceException(message) : new OutOfOrderSequenceException(message));
     }
 
-    ProducerState appendBatch(BatchView batch, AppendReceipt receipt) {
-        List<StoredBatch> kept = new ArrayList<>(batch.getProducerEpoch() == epoch ? batches : List.of());
-        kept.add(new StoredBatch(batch.getBaseSequence(), batch.getRecordCount(), receipt));
+    /**
+     * Returns the state after {@code batch}. The Java client sends to a new leader while its requests to a former one are unanswered, and
+     * resends those after its timeout. Later batches therefore do not displace the inherited ones.
+     *
+     * @param inheritedEndOffset the batches below it were stored by former leaders, and may still be resent
+     */
+    ProducerState appendBatch(BatchView batch, AppendReceipt receipt, long inheritedEndOffset) {
+        List<StoredBatch> all = new ArrayList<>(batch.getProducerEpoch() == epoch ? batches : List.of());
+        all.add(new StoredBatch(batch.getBaseSequence(), batch.getRecordCount(), receipt));
+        int inheritedCount = Iterables.indexOf(all, stored -> stored.receipt().baseOffset() >= inheritedEndOffset);
         return new ProducerState(
                 batch.getProducerEpoch(),
-                List.copyOf(kept.subList(Math.max(0, kept.size() - MAX_BATCH_COUNT), kept.size())));
+                ImmutableList.<StoredBatch>builder()
+                        .addAll(all.subList(Math.max(0, inheritedCount - MAX_INHERITED_BATCH_COUNT), inheritedCount))
+                        .addAll(all.subList(Math.max(inheritedCount, all.size() - WINDOW_BATCH_COUNT), all.size()))
+                        .build());
     }
 }

@@ -1,7 +1,9 @@
 package io.epochstore.kafka.wire;
 
 import io.epochstore.kafka.batch.ChargedMemory;
+import io.epochstore.server.memory.EvictingBudget;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -32,8 +34,18 @@ final class FrameAssembler {
         input.addLast(bytes);
     }
 
-    /** Returns the size of the socket buffers that are not yet consumed. */
-    long getRetainedInputBytes() {
+    /** Returns the bytes that the incomplete frame still needs, or 0 if none has started. */
+    int getMissingBytes() {
+        return partialFrame == null ? 0 : partialFrame.bytes().writableBytes();
+    }
+
+    /** Replaces a partly consumed socket buffer by a copy of its rest, and returns the size of all that remain. */
+    long compactInput(ByteBufAllocator allocator) {
+        if (hasInput() && input.getFirst().readableBytes() < input.getFirst().capacity() / 2) {
+            ByteBuf rest = input.removeFirst();
+            input.addFirst(allocator.directBuffer(rest.readableBytes()).writeBytes(rest));
+            rest.release();
+        }
         return input.stream().mapToLong(ByteBuf::capacity).sum();
     }
 
@@ -85,7 +97,7 @@ final class FrameAssembler {
         }
         RequestPrefix prefix = RequestPrefix.decode(ByteBuffer.wrap(prefixBytes.array()));
         ChargedMemory memory = selectMemory.apply(prefix);
-        awaitingMemory = !memory.account().tryReserve(prefix.sizeBytes());
+        awaitingMemory = !tryReserveFrame(prefix, memory.account());
         if (awaitingMemory) {
             return null;
         }
@@ -93,6 +105,16 @@ final class FrameAssembler {
         bytes.writeBytes(prefixBytes.position(Integer.BYTES));
         prefixBytes.clear();
         return new Frame(prefix, bytes, memory);
+    }
+
+    /**
+     * A frame behind unconsumed ones takes only spare memory. Those are released without further input, but a failed reservation would count
+     * them as part of a deadlock, and the budget would evict paused connections.
+     */
+    private static boolean tryReserveFrame(RequestPrefix prefix, EvictingBudget.Account account) {
+        return (prefix.api().isHandshake() || account.getChargedBytes() == 0)
+                ? account.tryReserve(prefix.sizeBytes())
+                : account.tryChargeSpare(prefix.sizeBytes());
     }
 
     /** Releases the consumed buffers first. */

@@ -20,7 +20,6 @@ import io.epochstore.server.security.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -69,7 +68,9 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     /** With one request. */
     private static final int CONNECTION_STATE_BYTES = 2 * REQUEST_SLOT_BYTES;
 
-    private static final int MAX_SOCKET_READ_BYTES = 256 << 10;
+    /** The most that a socket read takes beyond the current frame. A paused connection retains it, and so fits the reserve of a full budget. */
+    private static final int LOOKAHEAD_BYTES = 32 << 10;
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
     /** Above the 9 minutes after which the Java client closes an idle connection. */
@@ -135,9 +136,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         var handler = new KafkaConnection(connection, services, memory.get());
         var _ = eviction.thenAccept(handler::abortConnection);
         Channel channel = connection.getChannel();
-        channel.config()
-                .setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(1024, 16 << 10, MAX_SOCKET_READ_BYTES).maxMessagesPerRead(16));
+        connection.setReadLimit(() -> handler.assembler.getMissingBytes() + LOOKAHEAD_BYTES);
         channel.pipeline().addLast(new IdleStateHandler(0, 0, IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
         return handler;
     }
@@ -183,7 +182,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 endInput();
                 return;
             }
-            chargeRetainedInput(assembler.getRetainedInputBytes());
+            chargeRetainedInput(assembler.compactInput(channel.alloc()));
             setPaused(!readsMore);
             if (needsInput && assembler.isAwaitingMemory()) {
                 scheduleRetry();
@@ -306,13 +305,15 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     }
 
     private Exchange submitRequest(Request request, RequestPrefix prefix) {
-        CompletableFuture<ByteBuf> frame = CompletableFuture.completedFuture(request)
-                .thenComposeAsync(this::runHandler, requestExecutor)
+        var start = new CompletableFuture<Request>();
+        CompletableFuture<ByteBuf> frame = start.thenComposeAsync(this::runHandler, requestExecutor)
                 .thenApply(response -> response.map(request::encodeResponse).orElse(Unpooled.EMPTY_BUFFER))
                 .whenComplete((_, _) -> request.releaseHeap());
         if (prefix.api() == SupportedApi.PRODUCE) {
             attributeToTenant(request.getSession(), prefix.sizeBytes(), frame);
         }
+        // Before the attribution, the handler would take the tenant for a light one.
+        start.complete(request);
         return new Exchange(frame, request);
     }
 

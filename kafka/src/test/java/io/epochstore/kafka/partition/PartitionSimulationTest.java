@@ -47,6 +47,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -84,6 +85,32 @@ class PartitionSimulationTest {
                     .isFalse();
             release.complete(null);
             assertThat(run.scheduler.await(retry).baseOffset()).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void windowsOfThreeFormerLeadersAreRecognizedUntilTheyExpire() {
+        runOnOneOwner(run -> {
+            List<Integer> unansweredIndexes = new ArrayList<>();
+            for (int batchIndex = 0; batchIndex < 40; batchIndex++) {
+                if (batchIndex > 0 && batchIndex % 10 == 0) {
+                    IntStream.range(batchIndex - 5, batchIndex).forEach(unansweredIndexes::add);
+                    run.takeOverWithoutRefusals();
+                }
+                run.scheduler.await(run.sendToOwner(batchIndex));
+            }
+
+            assertThat(unansweredIndexes)
+                    .allSatisfy(index -> assertThat(
+                                    run.scheduler.await(run.sendToOwner(index)).baseOffset())
+                            .isEqualTo(2 * index));
+            run.scheduler.sleep(Duration.ofMinutes(6));
+            run.scheduler.await(run.sendToOwner(40));
+            assertThat(run.scheduler.await(run.sendToOwner(36)).baseOffset()).isEqualTo(72);
+            for (int index : List.of(29, 35)) {
+                assertThatThrownBy(() -> run.scheduler.await(run.sendToOwner(index)))
+                        .isInstanceOf(OutOfOrderSequenceException.class);
+            }
         });
     }
 
@@ -215,6 +242,11 @@ class PartitionSimulationTest {
             scheduler.await(container.open(TakeoverHint.NONE));
             containers.add(container);
             addPartition();
+        }
+
+        void takeOverWithoutRefusals() {
+            takeOver();
+            partitions.add(new Partition(containers.getLast(), SEGMENT_NAME, environment, idleProducers));
         }
 
         /** As after an eviction from the node's cache, the earlier instance keeps its requests. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Collects one response's body in a single contiguous buffer. Confined to the channel's event loop.
  *
  * <p>Netty's {@code HttpObjectAggregator} cannot receive in place, which costs 0.19 CPU-seconds for each GB
- * (journal/s3-transport.md).
+ * (journal/decisions/s3-transport.md).
  */
 final class ResponseAssembler {
     private static final int MAX_BODY_BYTES = 1 << 30;

@@ -25,7 +25,7 @@ import software.amazon.awssdk.core.exception.SdkClientException;
  * Signs requests with Signature Version 4. Thread-safe.
  *
  * <p>The AWS SDK's signer gives the same signatures, which a test checks, but costs a node 3% to 7% more CPU time
- * (journal/s3-transport.md). A signature covers the body's checksum header and not the body, which saves a SHA-256 pass.
+ * (journal/decisions/s3-transport.md). A signature covers the body's checksum header and not the body, which saves a SHA-256 pass.
  */
 final class RequestSigner {
     private static final String ALGORITHM = "AWS4-HMAC-SHA256";

@@ -7,7 +7,7 @@ import java.time.Duration;
  * Decides how long a response may stay unread, so that one wake-up reads several. Not thread-safe.
  *
  * <p>The delay ends when about nine in ten such responses have arrived. It thus raises the median latency of appends, and
- * not their tail. Takeovers, reads and requests to a fast bucket are never delayed. See journal/polling.md.
+ * not their tail. Journal records, takeovers, reads and requests to a fast bucket are never delayed. See journal/decisions/polling.md.
  */
 final class DeferralPolicy {
     private static final double MEDIAN_MULTIPLE = 1.6;
@@ -33,7 +33,7 @@ final class DeferralPolicy {
 
     /** Returns the delay for the next attempt of {@code request}, or 0 if its response is urgent. */
     long getDelayNanos(Request<?> request, HedgePolicy hedges) {
-        boolean deferrable = (request.isLogPut() || isDeferrableRead(request))
+        boolean deferrable = request.isDeferrable
                 ? request.session.answeredLogPutCount >= URGENT_LOG_PUT_COUNT
                 : isBackground(request);
         if (!deferrable || !request.session.defersResponses || request.inFlightCount > 0 || request.failureCount > 0) {
@@ -44,7 +44,7 @@ final class DeferralPolicy {
                 isDeferrableRead(request)
                         ? computeDelayNanos(readLatency, MIN_READ_MEDIAN_NANOS, READ_MEDIAN_MULTIPLE)
                         : computeDelayNanos(
-                                request.isLogPut() ? logLatency : backgroundLatency,
+                                request.isDeferrable ? logLatency : backgroundLatency,
                                 MIN_MEDIAN_NANOS,
                                 MEDIAN_MULTIPLE));
         // A response that has arrived must not cause a copy.
@@ -56,7 +56,7 @@ final class DeferralPolicy {
     void recordAnswer(Attempt<?> attempt, long nowNanos) {
         Request<?> request = attempt.request();
         long latencyNanos = attempt.getArrivalNanos(nowNanos) - attempt.startNanos();
-        if (request.isLogPut()) {
+        if (request.isDeferrable && request.isWrite()) {
             request.session.answeredLogPutCount++;
             logLatency.addSample(latencyNanos);
         } else if (isDeferrableRead(request)) {
@@ -71,7 +71,7 @@ final class DeferralPolicy {
     }
 
     private static boolean isDeferrableRead(Request<?> request) {
-        return request instanceof Request.Read read && read.isDeferrable;
+        return request.isDeferrable && !request.isWrite();
     }
 
     private static boolean isBackground(Request<?> request) {

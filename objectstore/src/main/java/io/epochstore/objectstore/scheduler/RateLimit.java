@@ -6,7 +6,7 @@ package io.epochstore.objectstore.scheduler;
  * <p>Throttling that is not {@linkplain ThrottlingFilter noise} lowers the rate at once to just below the mean accepted
  * rate, in steps that grow while it continues. The rate grows only while requests wait for it: ever faster as long as
  * nothing is throttled, and with the wait of log PUTs, which evens out the latency of the nodes that share the bucket.
- * See journal/store-scheduler.md.
+ * See journal/decisions/store-scheduler.md.
  */
 final class RateLimit {
     private static final double NANOS_PER_SECOND = 1e9;

@@ -48,6 +48,9 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
     final StoreSession session;
     final RequestTag tag;
 
+    /** See {@link RequestTag#callDeferrable}. */
+    final boolean isDeferrable = RequestTag.isCurrentDeferrable();
+
     /** The bytes to transfer, or 0 if unknown. */
     final long sizeBytes;
 
@@ -192,8 +195,6 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
 
     static final class Read extends Request<Optional<ObjectContent>> {
         private final String key;
-        final boolean isDeferrable = RequestTag.isCurrentDeferrable();
-
         private final ByteRange range;
         private final long maxAttempts;
 

@@ -27,7 +27,7 @@ public record RequestTag(RequestClass requestClass, String tenant) {
         return CURRENT.orElse(DEFAULT);
     }
 
-    /** Returns the result of {@code action}, whose reads may be answered late whatever their class. Its tasks do not inherit that. */
+    /** Returns the result of {@code action}, whose responses may be read late although appends wait for them. Its tasks do not inherit that. */
     public static <T> T callDeferrable(Supplier<T> action) {
         return ScopedValue.where(DEFERRABLE, true).call(action::get);
     }

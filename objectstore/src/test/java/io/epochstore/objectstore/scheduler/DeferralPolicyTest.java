@@ -56,6 +56,13 @@ class DeferralPolicyTest {
     }
 
     @Test
+    void journalRecordIsUrgent() {
+        recordAnswers(session, RequestClass.APPEND, 50);
+        var record = new Request.Create(session, "key", Unpooled.wrappedBuffer(new byte[1]));
+        assertThat(getDelayMillis(record, noHedges)).isZero();
+    }
+
+    @Test
     void firstLogPutsOfAnOwnerAreUrgent() {
         recordAnswers(session, RequestClass.APPEND, 50);
         assertThat(getDelayMillis(createRequest(scheduler.openSession(RETRIES), RequestClass.APPEND), noHedges))
@@ -99,6 +106,7 @@ class DeferralPolicyTest {
     }
 
     private static Request<?> createRequest(StoreSession owner, RequestClass requestClass) {
-        return requestClass.call(() -> new Request.Create(owner, "key", Unpooled.wrappedBuffer(new byte[1])));
+        Supplier<Request<?>> factory = () -> new Request.Create(owner, "key", Unpooled.wrappedBuffer(new byte[1]));
+        return requestClass == RequestClass.APPEND ? RequestTag.callDeferrable(factory) : requestClass.call(factory);
     }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Reads one loop's deferrable responses in passes, at multiples of {@link ResponseReader#PASS_INTERVAL}. Confined to that loop.
  *
  * <p>A pass is scheduled only if it replaces several wake-ups. So a busy loop, a single request and the last few overdue ones are
- * read on arrival. See journal/polling.md.
+ * read on arrival. See journal/decisions/polling.md.
  */
 final class ResponsePoller {
     private static final int MIN_PENDING_COUNT = 2;

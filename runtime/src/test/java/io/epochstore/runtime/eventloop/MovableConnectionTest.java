@@ -145,6 +145,25 @@ class MovableConnectionTest {
         }
     }
 
+    @Test
+    void tickThatMovesAConnectionReadsItFirst() throws IOException {
+        assumeTrue(Epoll.isAvailable());
+        try (var first = new EchoConnection();
+                var second = new EchoConnection()) {
+            second.deferInput();
+            while (first.getThread().equals(second.getThread())) {
+                long expectedBytes = second.receivedBytes.get() + 1;
+                second.peer.getOutputStream().write(1);
+                var receivedAtTick = new CompletableFuture<Long>();
+                first.connection.execute(() -> {
+                    advanceClock();
+                    pool.readSockets(() -> receivedAtTick.complete(second.receivedBytes.get()));
+                });
+                assertThat(receivedAtTick.join()).isEqualTo(expectedBytes);
+            }
+        }
+    }
+
     private void runBusySample(EchoConnection echo) {
         CompletableFuture.runAsync(this::advanceClock, echo.connection).join();
         runTick();

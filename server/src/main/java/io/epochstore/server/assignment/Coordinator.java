@@ -137,7 +137,7 @@ public final class Coordinator implements AutoCloseable {
     }
 
     /** Runs {@code listener}, which must not block, each time that a connection is established or lost. */
-    void addConnectionListener(Runnable listener) {
+    public void addConnectionListener(Runnable listener) {
         session.addConnectionListener(listener);
     }
 

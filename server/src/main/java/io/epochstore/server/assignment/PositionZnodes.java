@@ -126,7 +126,12 @@ final class PositionZnodes implements WitnessStore {
     private List<Update> toUpdates(List<Register> written, List<Register> checked) {
         List<Update> updates = new ArrayList<>();
         for (Register register : written) {
-            updates.add(toUpdate(register, encodeRecord(register.content())));
+            Update update = toUpdate(register, encodeRecord(register.content()));
+            updates.add(update);
+            if (register.version() + 1 == ZooKeeperSession.ANY_VERSION) {
+                // No write could be conditional on that version, so the transaction writes again to skip it.
+                updates.add(new Update(update.path(), update.data(), ZooKeeperSession.ANY_VERSION));
+            }
         }
         for (Register register : checked) {
             updates.add(toUpdate(register, null));

@@ -36,9 +36,13 @@ final class ServerTracker implements ZookeeperFactory {
             boolean canBeReadOnly,
             @Nullable ZKClientConfig config)
             throws IOException {
-        var hosts = new StaticHostProvider(new ConnectStringParser(connectString).getServerAddresses());
         return new ZooKeeper(
-                connectString, sessionTimeoutMillis, watcher, canBeReadOnly, new TrackingProvider(hosts), config);
+                connectString, sessionTimeoutMillis, watcher, canBeReadOnly, createHostProvider(connectString), config);
+    }
+
+    HostProvider createHostProvider(String connectString) {
+        return new TrackingProvider(
+                new StaticHostProvider(new ConnectStringParser(connectString).getServerAddresses()));
     }
 
     private final class TrackingProvider implements HostProvider {
@@ -54,10 +58,15 @@ final class ServerTracker implements ZookeeperFactory {
             return hosts.size();
         }
 
+        /**
+         * Omits {@code spinDelayMillis} directly after a lost connection, which would delay each reconnection to a single server
+         * by 1 s. The client still waits for a random time of up to 1 s before each attempt.
+         */
         @Override
         public InetSocketAddress next(long spinDelayMillis) {
+            boolean wasConnected = connectedServer != null;
             connectedServer = null;
-            InetSocketAddress server = hosts.next(spinDelayMillis);
+            InetSocketAddress server = hosts.next(wasConnected ? 0 : spinDelayMillis);
             candidate = server;
             return server;
         }

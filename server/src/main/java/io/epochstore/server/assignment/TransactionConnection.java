@@ -44,7 +44,7 @@ import org.apache.zookeeper.proto.RequestHeader;
 /**
  * A connection to one ZooKeeper server that carries only transactions, and runs on an event loop. Thread-safe.
  *
- * <p>With ZooKeeper's client, a request and its response wake three further threads (journal/thread-handoffs.md). This
+ * <p>With ZooKeeper's client, a request and its response wake three further threads (journal/experiments/thread-handoffs.md). This
  * connection has a session of its own, without watches or ephemeral znodes. It never reconnects and sends no pings, so it
  * closes after {@link #SILENCE_TIMEOUT_MILLIS} without a response.
  */

@@ -181,7 +181,11 @@ final class LiveMembers {
 
     /** Returns whether, apart from {@code member}, at least as many members receive appends without delay as wait or have failed. */
     boolean isStallLocal(long member) {
-        return isFaultLocal(member, this::isFailedOrWaiting);
+        // The appends that waited for a failover from the stalled member are no sign of a shared fault.
+        return isFaultLocal(
+                member,
+                this::isFailedOrWaiting,
+                other -> cluster.getHealth(other).isSlowOnlyFromCatchUp());
     }
 
     /** Returns whether the store and the network work for most other members, so that only clients can have left {@code member}. */
@@ -310,9 +314,14 @@ final class LiveMembers {
     }
 
     private boolean isFaultLocal(long member, LongPredicate isImpaired) {
+        return isFaultLocal(member, isImpaired, _ -> false);
+    }
+
+    /** An impaired member that {@code isExplained} counts for neither side. */
+    private boolean isFaultLocal(long member, LongPredicate isImpaired, LongPredicate isExplained) {
         return selectMembers(other -> other != member && receivesAppends(other) && !isImpaired.test(other))
                         .size()
-                >= selectMembers(other -> other != member && isImpaired.test(other))
+                >= selectMembers(other -> other != member && isImpaired.test(other) && !isExplained.test(other))
                         .size();
     }
 

@@ -22,7 +22,7 @@ import java.time.Duration;
  * </table>
  */
 final class MemberStateMachine {
-    /** See journal/handoff-latency.md. */
+    /** See journal/decisions/handoff-latency.md. */
     private static final Duration STARTUP_PERIOD = Duration.ofSeconds(5);
 
     static final Duration WARMUP_PERIOD = Duration.ofSeconds(30);

@@ -143,11 +143,12 @@ public final class CapacityEstimator {
                 MemberHealth.HEALTHY.limitWeight(Math.min(1, weight)).weightPercent());
     }
 
-    /** Returns whether {@code member} is idle, or commits quickly and has absorbed its earlier moves. */
+    /** Returns whether {@code member} is idle or commits quickly. During a catch-up, its earlier moves must have delayed no recent commit. */
     public static boolean hasSpareCapacity(PeerHealth member) {
-        return !getSummary(member).getCatchingUp()
-                && getSummary(member).getMeanDelayMillis() <= SPARE_CAPACITY_DELAY.toMillis()
-                && getSummary(member).getSustainedDelayMillis() <= SPARE_CAPACITY_DELAY.toMillis();
+        CommitSummary summary = getSummary(member);
+        long recentDelayMillis =
+                summary.getCatchingUp() ? summary.getPeakDelayMillis() : summary.getSustainedDelayMillis();
+        return Math.max(summary.getMeanDelayMillis(), recentDelayMillis) <= SPARE_CAPACITY_DELAY.toMillis();
     }
 
     /** Returns whether {@code member} commits much more slowly than the store allows. If all do, any move adds to an overload. */

@@ -71,8 +71,7 @@ public final class ProbeComparison {
                 .reduce(member.isAlive() ? 1 : 0, Math::min);
         int stepCount = (int) (score * MemberHealth.FULL_PERCENT / MemberHealth.STEP_PERCENT);
         // Transfers also fail on a member that its load saturates. That load would saturate the next member too, so
-        // only
-        // one that completes nothing has no capacity.
+        // only one that completes nothing has no capacity.
         boolean completesAppends = member.heartbeat().getMaxAppendLatencyMillis() > 0 && !member.isStalled();
         return Math.max(completesAppends ? 1 : 0, stepCount) * MemberHealth.STEP_PERCENT;
     }

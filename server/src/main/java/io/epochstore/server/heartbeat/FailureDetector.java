@@ -141,6 +141,22 @@ public final class FailureDetector {
         }
     }
 
+    /**
+     * Counts a peer that has sent no heartbeat yet as lost if another monitor has lost it, so that a new controller does not
+     * restart that monitor's timeout. A second source must still agree. Only the controller may call this, because the
+     * loss that a standby had adopted would confirm the controller's own.
+     */
+    public void adoptReportedLosses() {
+        collectReportedLosses(getWorkingStreams()).stream()
+                .filter(streams::containsKey)
+                .forEach(incarnation -> requireNonNull(streams.get(incarnation)).adoptLoss());
+    }
+
+    /** Repeats each poll through ZooKeeper that has failed, without waiting for the next tick. */
+    public void repeatFailedPolls() {
+        relays.values().stream().filter(RelayMonitor::hasPollFailed).forEach(RelayMonitor::startPoll);
+    }
+
     public void onTick() {
         newPeerCountInTick = 0;
         confirmedLosses = null;
@@ -148,7 +164,7 @@ public final class FailureDetector {
             stream.onTick();
             if (stream.isLost()) {
                 relays.computeIfAbsent(incarnation, _ -> new RelayMonitor(stream.getPeer(), relay, executor, onChange))
-                        .onTick();
+                        .startPoll();
             } else {
                 relays.remove(incarnation);
             }
@@ -165,11 +181,13 @@ public final class FailureDetector {
     /** Two monitors on the smaller side of a partition would agree about everyone else, so they do not count. */
     private Set<Long> collectConfirmedLosses() {
         List<StreamMonitor> working = getWorkingStreams();
-        return 2 * working.size() < streams.size()
-                ? Set.of()
-                : working.stream()
-                        .flatMap(other -> other.getHealth().heartbeat().getLostPeersList().stream())
-                        .collect(Collectors.toSet());
+        return 2 * working.size() < streams.size() ? Set.of() : collectReportedLosses(working);
+    }
+
+    private static Set<Long> collectReportedLosses(List<StreamMonitor> monitors) {
+        return monitors.stream()
+                .flatMap(other -> other.getHealth().heartbeat().getLostPeersList().stream())
+                .collect(Collectors.toSet());
     }
 
     private List<StreamMonitor> getWorkingStreams() {

@@ -71,6 +71,13 @@ public sealed interface PeerHealth {
         return isCongested() || getMaxWaitMillis() > CONGESTED_LATENCY_MILLIS;
     }
 
+    /** Returns whether the peer has recently received a container, reaches the store and has no slow commit pending. */
+    default boolean isSlowOnlyFromCatchUp() {
+        return heartbeat().getCommits().getCatchingUp()
+                && !hasStoreHealth(StoreHealth.SUSPECT, StoreHealth.UNREACHABLE)
+                && getMaxWaitMillis() <= CONGESTED_LATENCY_MILLIS;
+    }
+
     default boolean isStalled() {
         return getMaxWaitMillis() >= STALL_TIMEOUT.toMillis();
     }

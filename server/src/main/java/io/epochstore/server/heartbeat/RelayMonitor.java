@@ -23,6 +23,7 @@ final class RelayMonitor {
     private boolean answered;
     private boolean unregistered;
     private boolean pollInProgress;
+    private boolean pollFailed;
     private boolean timeoutRestarted;
     private int remainingPollCount = INITIAL_POLL_COUNT;
 
@@ -47,9 +48,14 @@ final class RelayMonitor {
         return Optional.ofNullable(latestResult).filter(_ -> answered && !isSilent());
     }
 
-    void onTick() {
+    boolean hasPollFailed() {
+        return pollFailed;
+    }
+
+    void startPoll() {
         if (!pollInProgress) {
             pollInProgress = true;
+            pollFailed = false;
             Futures.addCallback(
                     relay.pollHeartbeat(peer),
                     result -> executor.execute(() -> onResult(result)),
@@ -79,6 +85,7 @@ final class RelayMonitor {
      */
     private void onFailure() {
         answered = false;
+        pollFailed = true;
         if (!timeoutRestarted) {
             timeoutRestarted = true;
             remainingPollCount = FailureDetector.SILENCE_TICKS;

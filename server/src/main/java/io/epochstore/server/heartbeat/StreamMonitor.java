@@ -82,6 +82,13 @@ final class StreamMonitor {
         silentTicks = SILENCE_TICKS;
     }
 
+    /** Continues the silence timeout of another monitor that has lost the peer, unless the peer has sent a heartbeat. */
+    void adoptLoss() {
+        if (!latestHealth.isAlive()) {
+            silentTicks = Math.max(silentTicks, LOST_TICKS);
+        }
+    }
+
     void onTick() {
         silentTicks++;
         // A new connection recovers sooner than TCP retransmission does, so one is tried before the silence timeout

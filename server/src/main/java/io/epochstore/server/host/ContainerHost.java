@@ -88,7 +88,8 @@ public final class ContainerHost implements AutoCloseable {
         this.containerFactory = context.factory();
         this.context = context;
         this.cpuMeter = new CpuMeter(context.clock());
-        this.handoffPoller = new HandoffPoller(scheduler.getTickInput(), scheduler.newSerialExecutor());
+        this.handoffPoller =
+                new HandoffPoller(scheduler.getTickInput(), scheduler.newSerialExecutor(), this::expediteCommit);
         this.commitMeter = new CommitMeter(context.clock().nanoTime());
         this.containerCount = context.coordinator().getView().assignment().getContainersCount();
         this.appliedAssignment = context.coordinator().getView().assignment();
@@ -273,6 +274,12 @@ public final class ContainerHost implements AutoCloseable {
     private ContainerSupervisor getSupervisor(int containerId) {
         return supervisors.computeIfAbsent(
                 containerId, _ -> new ContainerSupervisor(containerId, context, new SupervisorListener()));
+    }
+
+    private void expediteCommit(int containerId) {
+        getSupervisor(containerId)
+                .getInstance()
+                .ifPresent(instance -> instance.getContainer().expediteCommit());
     }
 
     private Stream<ContainerSupervisor> streamHosted() {

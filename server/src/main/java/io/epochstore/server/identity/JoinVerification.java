@@ -150,7 +150,9 @@ final class JoinVerification {
             if (!context.getScheduler().awaitCompletion(outcome, SILENCE_TIMEOUT)
                     && pollHeartbeatSequence(verifier) == sequence
                     && isRegistered(verifier)
-                    && context.getScheduler().await(startPositionCheck())) {
+                    && context.getScheduler().await(startPositionCheck())
+                    // The check takes seconds, and a member that has resumed meanwhile may have committed again.
+                    && pollHeartbeatSequence(verifier) == sequence) {
                 outcome.complete(Outcome.NO_VERIFIER);
             }
         } catch (CoordinationException | ObjectStoreException _) {

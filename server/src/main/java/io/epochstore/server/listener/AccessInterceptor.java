@@ -2,9 +2,7 @@ package io.epochstore.server.listener;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstore.core.api.NameScope;
 import io.epochstore.protocol.CallHeaders;
-import io.epochstore.server.security.Delegation;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.Grpc;
@@ -30,18 +28,6 @@ public final class AccessInterceptor implements ServerInterceptor {
     /** Valid only in a service method. */
     public static CallAccess getCallAccess() {
         return requireNonNull(ACCESS.get(), "the current call is not authorized");
-    }
-
-    /** Returns the names that the current call may access. Valid only in a service method. */
-    public static NameScope getCallScope() {
-        return getCallAccess().scope();
-    }
-
-    /** Adds the credentials with which this node forwards the current call to {@code headers}. */
-    public static void addDelegation(Metadata headers) {
-        headers.put(
-                CallHeaders.AUTHORIZATION,
-                Delegation.formatHeader(getCallAccess().principal(), getCallScope()));
     }
 
     /** Ends a call that has not reached its handler. */

@@ -6,6 +6,7 @@ import io.epochstore.server.security.ListenerSecurity;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A connection of an {@link ExtensionProtocol}, with the node's authentication and memory budgets. Thread-safe. */
@@ -28,6 +29,11 @@ public final class ExtensionConnection {
 
     public ConnectionMemory getMemory() {
         return client.getMemory();
+    }
+
+    /** Limits the size of each socket read to the current value of {@code limitBytes}. Call it on the connection's event loop. */
+    public void setReadLimit(IntSupplier limitBytes) {
+        channel.config().<SocketReadAllocator>getRecvByteBufAllocator().setReadLimit(limitBytes);
     }
 
     public boolean requiresAuthentication() {

@@ -69,6 +69,7 @@ final class ListenerProtocols {
 
     /** Withholds gRPC's initializer, the last handler of a channel that is being registered, until the protocol is known. */
     void installSelector(Channel channel) {
+        channel.config().setRecvByteBufAllocator(new SocketReadAllocator());
         ChannelHandler grpcInitializer = channel.pipeline().removeLast();
         tlsContext.ifPresent(context -> {
             SslHandler tls = context.newHandler(channel.alloc(), ForkJoinPool.commonPool());

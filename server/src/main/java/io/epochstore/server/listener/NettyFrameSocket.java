@@ -5,7 +5,6 @@ import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.runtime.eventloop.MovableConnection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -26,9 +25,6 @@ import org.slf4j.LoggerFactory;
 final class NettyFrameSocket implements FrameSocket {
     private static final Logger LOG = LoggerFactory.getLogger(NettyFrameSocket.class);
 
-    /** Holds several requests, since only one that spans two reads is copied. */
-    private static final int MAX_SOCKET_READ_BYTES = 4 << 20;
-
     /** A request retains its read buffer until its commit, so one that is emptier than this ratio is copied. */
     private static final int MAX_CAPACITY_PER_BYTE = 8;
 
@@ -44,9 +40,6 @@ final class NettyFrameSocket implements FrameSocket {
 
     static ChannelHandler createHandler(
             Channel channel, EventLoopPool eventLoops, SegmentGateway gateway, List<FrameMethod> methods) {
-        channel.config()
-                .setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(1024, 16 << 10, MAX_SOCKET_READ_BYTES).maxMessagesPerRead(4));
         var socket = new NettyFrameSocket(channel, eventLoops);
         var connection = new FrameConnection(socket, socket.client.getMemory(), gateway, methods);
         channel.closeFuture().addListener(_ -> socket.execute(connection::onSocketClosed));

@@ -16,7 +16,6 @@ import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.grpc.util.MutableHandlerRegistry;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
@@ -27,12 +26,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** A node's listener for gRPC and for frames. Services run on the event loops, so they must not block. Not thread-safe. */
 public final class RpcServer implements AutoCloseable {
     private static final int MAX_HEADER_BYTES = 8 << 10;
     private static final long IDLE_CONNECTION_TIMEOUT_MINUTES = 5;
-    private static final int MAX_SOCKET_READ_BYTES = 1 << 20;
 
     /** HTTP/2 writes at most the high mark in one system call, which by default is 64 KiB. */
     private static final WriteBufferWaterMark SOCKET_WRITE_BYTES = new WriteBufferWaterMark(512 << 10, 1 << 20);
@@ -55,12 +54,24 @@ public final class RpcServer implements AutoCloseable {
             String clusterId,
             EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
+        this(address, security, limits, clusterId, eventLoops, allocator, System::nanoTime);
+    }
+
+    /** {@code stallNanoClock} measures how long a client has transferred nothing. */
+    public RpcServer(
+            InetSocketAddress address,
+            ListenerSecurity security,
+            ListenerLimits limits,
+            String clusterId,
+            EventLoopPool eventLoops,
+            ByteBufAllocator allocator,
+            LongSupplier stallNanoClock) {
         TransportLogFilter.installFilters();
         this.gateway = new SegmentGateway(
                 security,
                 clusterId,
                 ListenerBudgets.create(
-                        MemoryPool.ofAllocator(limits.poolBytes(), allocator), limits.heapBytes(), System::nanoTime));
+                        MemoryPool.ofAllocator(limits.poolBytes(), allocator), limits.heapBytes(), stallNanoClock));
         this.protocols = new ListenerProtocols(security, gateway, frameMethods, eventLoops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address, MeteringNegotiator.createCredentials())
                 .bossEventLoopGroup(eventLoops)
@@ -70,9 +81,6 @@ public final class RpcServer implements AutoCloseable {
                 .directExecutor()
                 .withChildOption(ChannelOption.ALLOCATOR, allocator)
                 .withChildOption(ChannelOption.WRITE_BUFFER_WATER_MARK, SOCKET_WRITE_BYTES)
-                .withChildOption(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new AdaptiveRecvByteBufAllocator(1024, 16 << 10, MAX_SOCKET_READ_BYTES).maxMessagesPerRead(16))
                 .flowControlWindow(RequestMeter.INITIAL_WINDOW_BYTES)
                 .maxInboundMessageSize(ProtocolLimits.MAX_MESSAGE_BYTES)
                 .addStreamTracerFactory(MeteredStream.TRACER_FACTORY)

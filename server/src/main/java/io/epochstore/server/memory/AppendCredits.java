@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  *
  * <p>Those bytes queue for the processor, the network and the log. Once in a round trip, the commit of a light tenant therefore
  * sets the credit of the others to the bytes at which it would have taken the target latency. Without light tenants, the
- * credit is unlimited. See journal/tenant-fairness.md.
+ * credit is unlimited. See journal/decisions/tenant-fairness.md.
  */
 public final class AppendCredits {
     private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(380).toNanos();
@@ -104,7 +104,7 @@ public final class AppendCredits {
         /** Records the commit of a request, before its bytes are repaid. */
         public void recordCommit(long startNanos) {
             long nowNanos = nanoClock.getAsLong();
-            if (!budget.isLight(tenant)) {
+            if (!budget.staysLight(tenant, 0)) {
                 lightSinceNanos = nowNanos + LIGHT_DURATION_NANOS;
             }
             updateCredit(tenant, nowNanos - lightSinceNanos >= 0, startNanos, nowNanos);

@@ -27,6 +27,9 @@ public final class EvictingBudget {
 
     private static final int RESERVE_DIVISOR = 8;
 
+    /** If evicted bytes are counted, one part in this many of the capacity is left to them, so that an eviction makes room at once. */
+    private static final int EVICTION_MARGIN_DIVISOR = 16;
+
     /** An account of up to one part in this many of the capacity may use the reserve. */
     private static final int SMALL_ACCOUNT_DIVISOR = 256;
 
@@ -38,6 +41,7 @@ public final class EvictingBudget {
 
     private final String name;
     private final MemoryBudget memory;
+    private final long evictionMarginBytes;
     private final long stallTimeoutNanos;
     private final double progressFraction;
     private final LongSupplier nanoClock;
@@ -49,10 +53,27 @@ public final class EvictingBudget {
     /** The accounts with a charge, least recent progress first. Guarded by this, like the fields of all accounts. */
     private final SequencedSet<Account> chargedAccounts = new LinkedHashSet<>();
 
+    /** The bytes of evicted accounts that their owners have not released yet. Guarded by this. */
+    private long totalEvictedBytes;
+
     /** With a {@code stallTimeout} of zero, the largest account is evicted regardless of its progress. */
     public EvictingBudget(String name, MemoryBudget memory, Duration stallTimeout, LongSupplier nanoClock) {
+        this(name, memory, stallTimeout, nanoClock, /* countsEvictedBytes= */ false);
+    }
+
+    /**
+     * An evicted account's memory is freed later, on its owner's thread. With {@code countsEvictedBytes}, it counts against the capacity
+     * until the owner releases it, so that other threads cannot allocate it a second time.
+     */
+    EvictingBudget(
+            String name,
+            MemoryBudget memory,
+            Duration stallTimeout,
+            LongSupplier nanoClock,
+            boolean countsEvictedBytes) {
         this.name = name;
         this.memory = memory;
+        this.evictionMarginBytes = countsEvictedBytes ? memory.getCapacityBytes() / EVICTION_MARGIN_DIVISOR : 0;
         this.stallTimeoutNanos = stallTimeout.toNanos();
         this.progressFraction = (double) stallTimeoutNanos / MAX_TRANSFER_TIME.toNanos();
         this.nanoClock = nanoClock;
@@ -109,7 +130,13 @@ public final class EvictingBudget {
     /** Returns the usage of the budget up to which an account may grow to {@code accountBytes}. */
     private long computeLimitBytes(long accountBytes) {
         long capacityBytes = memory.getCapacityBytes();
-        return isSmall(accountBytes) ? capacityBytes : capacityBytes - capacityBytes / RESERVE_DIVISOR;
+        return capacityBytes - (isSmall(accountBytes) ? evictionMarginBytes : capacityBytes / RESERVE_DIVISOR);
+    }
+
+    /** Returns whether {@code bytes} fit {@code limitBytes}, but not the capacity until evicted bytes are released. */
+    private synchronized boolean awaitsEvictedBytes(long bytes, long limitBytes) {
+        long usedBytes = memory.getUsedBytes() + bytes;
+        return usedBytes <= limitBytes && usedBytes + totalEvictedBytes > memory.getCapacityBytes();
     }
 
     private boolean isSmall(long accountBytes) {
@@ -149,6 +176,7 @@ public final class EvictingBudget {
         private final Urgency urgency;
         private final Runnable evictor;
         private volatile long chargedBytes;
+        private long evictedBytes;
         private long progressNanos;
         private long transferredBytes;
         private boolean closed;
@@ -190,15 +218,19 @@ public final class EvictingBudget {
                     if (closed) {
                         return false;
                     }
-                    if (bytes == 0 || tryAcquire(bytes, computeLimitBytes(chargedBytes + bytes))) {
+                    long limitBytes = computeLimitBytes(chargedBytes + bytes);
+                    boolean blocked = awaitsEvictedBytes(bytes, limitBytes);
+                    if (bytes == 0 || (!blocked && tryAcquire(bytes, limitBytes))) {
                         if (reservation && waiting) {
                             waiting = false;
                             recordProgress();
                         }
                         return true;
                     }
-                    victim = findLargestStalledAccount(
-                            reservation && !isSmall(chargedBytes + bytes) && fitsBesideWaitingAccounts(bytes));
+                    victim = blocked
+                            ? null
+                            : findLargestStalledAccount(
+                                    reservation && !isSmall(chargedBytes + bytes) && fitsBesideWaitingAccounts(bytes));
                     if (victim == null || victim.equals(this)) {
                         if (!waiting) {
                             refusalCount.increment();
@@ -256,6 +288,7 @@ public final class EvictingBudget {
             synchronized (EvictingBudget.this) {
                 releasedBytes = Math.min(bytes, chargedBytes);
                 setChargedBytes(chargedBytes - releasedBytes);
+                addEvictedBytes(-Math.min(bytes, evictedBytes));
             }
             // This resumes the waiters of the whole pool, so the monitor must not be held.
             if (releasedBytes > 0) {
@@ -294,6 +327,11 @@ public final class EvictingBudget {
             }
         }
 
+        private void addEvictedBytes(long deltaBytes) {
+            evictedBytes += deltaBytes;
+            totalEvictedBytes += deltaBytes;
+        }
+
         private void recordProgress() {
             progressNanos = nanoClock.getAsLong();
             transferredBytes = 0;
@@ -301,14 +339,22 @@ public final class EvictingBudget {
         }
 
         private void evict() {
-            long evictedBytes = chargedBytes;
-            close();
+            long heldBytes;
+            synchronized (EvictingBudget.this) {
+                heldBytes = chargedBytes;
+                addEvictedBytes(evictionMarginBytes > 0 && !closed ? heldBytes : 0);
+                setChargedBytes(0);
+                closed = true;
+            }
+            if (heldBytes > 0) {
+                memory.release(tenant, heldBytes);
+            }
             evictor.run();
             evictionCount.increment();
             if (logLimiter.tryAcquire()) {
                 LOG.warn(
                         "Evicted a client that held {} bytes, because {}; {} evictions so far",
-                        evictedBytes,
+                        heldBytes,
                         describeExhaustion(),
                         evictionCount.sum());
             }

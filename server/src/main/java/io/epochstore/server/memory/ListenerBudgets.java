@@ -48,7 +48,8 @@ public record ListenerBudgets(
         return new ListenerBudgets(
                 new EvictingBudget("anonymous", anonymous, Duration.ZERO, nanoClock),
                 new EvictingBudget("calls", calls, Duration.ZERO, nanoClock),
-                new EvictingBudget("requests", requests, REQUEST_STALL_TIMEOUT, nanoClock),
+                new EvictingBudget(
+                        "requests", requests, REQUEST_STALL_TIMEOUT, nanoClock, /* countsEvictedBytes= */ true),
                 new EvictingBudget("responses", responses, RESPONSE_STALL_TIMEOUT, nanoClock),
                 new EvictingBudget("deliveries", deliveries, RESPONSE_STALL_TIMEOUT, nanoClock));
     }

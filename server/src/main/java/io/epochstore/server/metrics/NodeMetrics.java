@@ -18,7 +18,6 @@ import java.util.concurrent.TimeUnit;
 /** The latencies and errors of a node's requests and takeovers. Thread-safe. */
 public final class NodeMetrics {
     private final Clock clock;
-    private final MeterRegistry registry;
     private final Timer appends;
     private final TimeWindowMax recentMaxAppend;
     private final Timer reads;
@@ -39,7 +38,6 @@ public final class NodeMetrics {
     public NodeMetrics(MeterRegistry registry, Clock clock) {
         this.clock = clock;
         recentMaxAppend = new TimeWindowMax(registry.config().clock(), 1_000, 3);
-        this.registry = registry;
         appends = Meters.buildTimer(
                         "epochstore.append.duration", "From the arrival of a batch of appends to its results")
                 .register(registry);
@@ -82,10 +80,6 @@ public final class NodeMetrics {
     /** Records the first bytes of a range read that began at {@code startNanos}. */
     public void recordRead(long startNanos) {
         reads.record(clock.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-    }
-
-    public MeterRegistry getRegistry() {
-        return registry;
     }
 
     public void recordError(ErrorReason reason) {

@@ -41,6 +41,7 @@ import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.identity.IdentityGuard;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.Errors;
 import io.epochstore.server.rpc.call.RequestRouter;
@@ -221,6 +222,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     @Override
     public void runMaintenance(RunMaintenanceRequest request, StreamObserver<AdminResponse> responses) {
         router.dispatchRequest(
+                CallContext.capture(),
                 request.getContainerId(),
                 container -> startMaintenance(container, request),
                 _ -> completeCall(responses, AdminResponse.getDefaultInstance()),
@@ -235,12 +237,12 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
 
     @Override
     public void beginImport(BeginImportRequest request, StreamObserver<BeginImportResponse> responses) {
-        new ImportCalls(router).beginImport(request, responses);
+        new ImportCalls(router, CallContext.capture()).beginImport(request, responses);
     }
 
     @Override
     public void importMetadata(ImportMetadataRequest request, StreamObserver<AdminResponse> responses) {
-        new ImportCalls(router).importMetadata(request, responses);
+        new ImportCalls(router, CallContext.capture()).importMetadata(request, responses);
     }
 
     private static String validateNodeId(String fieldName, String nodeId) {

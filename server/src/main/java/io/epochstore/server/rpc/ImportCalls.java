@@ -11,15 +11,17 @@ import io.epochstore.protocol.v1.AdminResponse;
 import io.epochstore.protocol.v1.BeginImportRequest;
 import io.epochstore.protocol.v1.BeginImportResponse;
 import io.epochstore.protocol.v1.ImportMetadataRequest;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.stub.StreamObserver;
 
 /** Passes the requests of a segment's import to its container. Thread-safe. */
-record ImportCalls(RequestRouter router) {
+record ImportCalls(RequestRouter router, CallContext call) {
     void beginImport(BeginImportRequest request, StreamObserver<BeginImportResponse> responses) {
         BeginImportResponse.Builder response = BeginImportResponse.newBuilder();
         router.dispatchRequest(
+                call,
                 router.getContainerOfName(request.getName()),
                 container -> container
                         .getImports()
@@ -36,6 +38,7 @@ record ImportCalls(RequestRouter router) {
     void importMetadata(ImportMetadataRequest request, StreamObserver<AdminResponse> responses) {
         AdminResponse.Builder response = AdminResponse.newBuilder();
         router.dispatchRequest(
+                call,
                 Routing.getContainerOfSegment(request.getSegmentId()),
                 container -> container.getImports().importMetadata(request.getSegmentId(), toMetadata(request)),
                 _ -> completeCall(responses, response.build()),

@@ -24,6 +24,7 @@ import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.assignment.Coordinator;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.identity.IdentityGuard;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
@@ -78,7 +79,7 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
 
     @Override
     public synchronized void watchHeartbeats(WatchHeartbeatsRequest request, StreamObserver<Heartbeat> observer) {
-        var stream = new ResponseStream<>(observer, Calls.CONTROL_BUFFER_BYTES);
+        var stream = new ResponseStream<>(CallContext.capture(), observer, Calls.CONTROL_BUFFER_BYTES);
         monitors.add(stream);
         stream.addTerminationListener(() -> monitors.remove(stream));
         if (latestHeartbeat != null) {

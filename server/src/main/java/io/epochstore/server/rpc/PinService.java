@@ -13,6 +13,7 @@ import io.epochstore.protocol.v1.PinRequest;
 import io.epochstore.protocol.v1.PinServiceGrpc;
 import io.epochstore.protocol.v1.ReleasePinResponse;
 import io.epochstore.protocol.v1.RenewPinResponse;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -29,6 +30,7 @@ public final class PinService extends PinServiceGrpc.PinServiceImplBase {
     public void createPin(CreatePinRequest request, StreamObserver<CreatePinResponse> responses) {
         CreatePinResponse.Builder response = CreatePinResponse.newBuilder();
         router.dispatchRequest(
+                CallContext.capture(),
                 request.getContainerId(),
                 container -> container
                         .getPins()
@@ -44,6 +46,7 @@ public final class PinService extends PinServiceGrpc.PinServiceImplBase {
     public void renewPin(PinRequest request, StreamObserver<RenewPinResponse> responses) {
         RenewPinResponse.Builder response = RenewPinResponse.newBuilder();
         router.dispatchRequest(
+                CallContext.capture(),
                 request.getContainerId(),
                 container -> container.getPins().renewPin(request.getPinId()),
                 renewed -> completeCall(responses, response.setRenewed(renewed).build()),
@@ -54,6 +57,7 @@ public final class PinService extends PinServiceGrpc.PinServiceImplBase {
     public void releasePin(PinRequest request, StreamObserver<ReleasePinResponse> responses) {
         ReleasePinResponse.Builder response = ReleasePinResponse.newBuilder();
         router.dispatchRequest(
+                CallContext.capture(),
                 request.getContainerId(),
                 container -> container.getPins().releasePin(request.getPinId()),
                 _ -> completeCall(responses, response.build()),
@@ -64,6 +68,7 @@ public final class PinService extends PinServiceGrpc.PinServiceImplBase {
     public void listPins(ListPinsRequest request, StreamObserver<ListPinsResponse> responses) {
         ListPinsResponse.Builder response = ListPinsResponse.newBuilder();
         router.dispatchRequest(
+                CallContext.capture(),
                 request.getContainerId(),
                 container -> container.getPins().listPins(),
                 pins -> {

@@ -34,6 +34,7 @@ import io.epochstore.protocol.v1.RuleDescription;
 import io.epochstore.protocol.v1.RuleKey;
 import io.epochstore.protocol.v1.ScrubContainerRequest;
 import io.epochstore.server.host.RequestException;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.stub.StreamObserver;
@@ -76,6 +77,7 @@ public final class ProtectionService extends ProtectionServiceGrpc.ProtectionSer
     public void listRules(ListRulesRequest request, StreamObserver<ListRulesResponse> responses) {
         ListRulesResponse.Builder response = ListRulesResponse.newBuilder();
         router.dispatchRequest(
+                CallContext.capture(),
                 request.getContainerId(),
                 container -> container.getRules().listRules(),
                 rules -> completeCall(
@@ -195,13 +197,15 @@ public final class ProtectionService extends ProtectionServiceGrpc.ProtectionSer
             Function<T, R> toResponse,
             Function<ErrorDetail, R> toErrorResponse,
             StreamObserver<R> responses) {
-        router.restrictToCaller()
-                .dispatchRequest(
-                        containerId,
-                        container ->
-                                QueryLimiter.startSizedQuery(resultBytes, () -> query.apply(container.getRemovals())),
-                        result -> completeCall(responses, toResponse.apply(result)),
-                        error -> completeCall(responses, toErrorResponse.apply(error)));
+        CallContext call = CallContext.capture();
+        router.serveUnaryCall(
+                call,
+                containerId,
+                container -> QueryLimiter.startSizedQuery(
+                        call.getMemory(), resultBytes, () -> query.apply(container.getRemovals())),
+                toResponse,
+                toErrorResponse,
+                responses);
     }
 
     private void runAction(
@@ -209,6 +213,7 @@ public final class ProtectionService extends ProtectionServiceGrpc.ProtectionSer
             Function<Container, CompletableFuture<Void>> action,
             StreamObserver<ProtectionResponse> responses) {
         router.dispatchRequest(
+                CallContext.capture(),
                 containerId,
                 action,
                 _ -> completeCall(responses, ProtectionResponse.getDefaultInstance()),

@@ -6,7 +6,6 @@ import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.server.host.RequestException;
-import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.memory.CallMemory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,20 +22,17 @@ final class QueryLimiter {
 
     private QueryLimiter() {}
 
-    /** Starts {@code query}, whose result has up to {@code segmentCount} segments, or throws {@code OVERLOADED}. */
-    static <T> CompletableFuture<T> startQuery(int segmentCount, Supplier<CompletableFuture<T>> query) {
-        return startQuery(CallControl.getCurrent().getMemory(), segmentCount, query);
-    }
-
     /** Like {@link #startQuery}, for a result of up to {@code resultBytes}. */
-    static <T> CompletableFuture<T> startSizedQuery(int resultBytes, Supplier<CompletableFuture<T>> query) {
-        return startQuery(1 + resultBytes / RESULT_BYTES, query);
+    static <T> CompletableFuture<T> startSizedQuery(
+            CallMemory memory, int resultBytes, Supplier<CompletableFuture<T>> query) {
+        return startQuery(memory, 1 + resultBytes / RESULT_BYTES, query);
     }
 
     /** Starts a scan of up to {@code limit} attributes like {@link #startQuery}. The container refuses an invalid limit. */
-    static <T> CompletableFuture<T> startAttributeScan(int limit, Supplier<CompletableFuture<T>> query) {
+    static <T> CompletableFuture<T> startAttributeScan(
+            CallMemory memory, int limit, Supplier<CompletableFuture<T>> query) {
         int resultsPerAttribute = 1 + Limits.MAX_ATTRIBUTE_VALUE_BYTES / RESULT_BYTES;
-        return startQuery(resultsPerAttribute * Math.clamp(limit, 1, Limits.MAX_ATTRIBUTE_PAGE_SIZE), query);
+        return startQuery(memory, resultsPerAttribute * Math.clamp(limit, 1, Limits.MAX_ATTRIBUTE_PAGE_SIZE), query);
     }
 
     /**
@@ -52,6 +48,7 @@ final class QueryLimiter {
                 : listPage.apply(1).thenCompose(_ -> listPage.apply(pageSize));
     }
 
+    /** Starts {@code query}, whose result has up to {@code segmentCount} segments, or throws {@code OVERLOADED}. */
     static <T> CompletableFuture<T> startQuery(
             CallMemory memory, int segmentCount, Supplier<CompletableFuture<T>> query) {
         long bytes = QUERY_BYTES + Math.max(0, segmentCount - 1L) * RESULT_BYTES;

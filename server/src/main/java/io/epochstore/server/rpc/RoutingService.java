@@ -10,6 +10,7 @@ import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.assignment.Coordinator;
 import io.epochstore.server.heartbeat.ClientActivity;
 import io.epochstore.server.host.RoutingTable;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.stub.StreamObserver;
@@ -43,7 +44,7 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
 
     @Override
     public synchronized void watchRoutes(WatchRoutesRequest request, StreamObserver<RoutingUpdate> observer) {
-        var stream = new ResponseStream<>(observer, Calls.CONTROL_BUFFER_BYTES);
+        var stream = new ResponseStream<>(CallContext.capture(), observer, Calls.CONTROL_BUFFER_BYTES);
         RoutingUpdate.Builder first = RoutingUpdate.newBuilder()
                 .setClusterId(clusterId)
                 .setContainerCount(coordinator.getView().assignment().getContainersCount());

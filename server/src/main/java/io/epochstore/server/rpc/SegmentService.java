@@ -16,7 +16,6 @@ import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.v1.CreateSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentRequest;
 import io.epochstore.protocol.v1.DeleteSegmentResponse;
-import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.FindEventTimeRangeRequest;
 import io.epochstore.protocol.v1.FindEventTimeRangeResponse;
@@ -45,13 +44,13 @@ import io.epochstore.protocol.v1.VerifyReceiptsRequest;
 import io.epochstore.protocol.v1.VerifyReceiptsResponse;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
-import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.listener.ServiceDefinitions;
 import io.epochstore.server.memory.AppendCredits;
 import io.epochstore.server.rpc.append.AppendMethod;
 import io.epochstore.server.rpc.append.OpenWriterCall;
 import io.epochstore.server.rpc.call.AttributeMessages;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.read.ReadMethods;
@@ -122,8 +121,10 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void createSegment(CreateSegmentRequest request, StreamObserver<SegmentResponse> responses) {
+        CallContext call = CallContext.capture();
         OptionalLong expectedVersion = Calls.toOptional(request.hasExpectedVersion(), request.getExpectedVersion());
         respondWithSegment(
+                call,
                 router.getContainerOfName(request.getName()),
                 container -> request.hasRetention()
                         ? container.createSegment(
@@ -140,30 +141,38 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void getSegmentInfo(GetSegmentInfoRequest request, StreamObserver<SegmentResponse> responses) {
+        CallContext call = CallContext.capture();
         if (request.hasSegmentId()) {
             long segmentId = request.getSegmentId();
             respondWithSegment(
+                    call,
                     getContainerOfSegment(segmentId),
-                    container -> QueryLimiter.startQuery(1, () -> container.getSegmentInfo(segmentId)),
+                    container ->
+                            QueryLimiter.startQuery(call.getMemory(), 1, () -> container.getSegmentInfo(segmentId)),
                     responses);
         } else {
             String name = request.getName();
             respondWithSegment(
+                    call,
                     router.getContainerOfName(name),
-                    container -> QueryLimiter.startQuery(1, () -> container.getSegmentInfo(name)),
+                    container -> QueryLimiter.startQuery(call.getMemory(), 1, () -> container.getSegmentInfo(name)),
                     responses);
         }
     }
 
     @Override
     public void sealSegment(SealSegmentRequest request, StreamObserver<SegmentResponse> responses) {
+        CallContext call = CallContext.capture();
         long segmentId = request.getSegmentId();
-        respondWithSegment(getContainerOfSegment(segmentId), container -> container.sealSegment(segmentId), responses);
+        respondWithSegment(
+                call, getContainerOfSegment(segmentId), container -> container.sealSegment(segmentId), responses);
     }
 
     @Override
     public void truncateSegment(TruncateSegmentRequest request, StreamObserver<SegmentResponse> responses) {
+        CallContext call = CallContext.capture();
         respondWithSegment(
+                call,
                 getContainerOfSegment(request.getSegmentId()),
                 container -> container.truncateSegment(request.getSegmentId(), request.getOffset()),
                 responses);
@@ -171,7 +180,9 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void setRetention(SetRetentionRequest request, StreamObserver<SegmentResponse> responses) {
+        CallContext call = CallContext.capture();
         respondWithSegment(
+                call,
                 getContainerOfSegment(request.getSegmentId()),
                 container -> container.setRetention(
                         request.getSegmentId(),
@@ -182,7 +193,9 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void deleteSegment(DeleteSegmentRequest request, StreamObserver<DeleteSegmentResponse> responses) {
-        serveUnaryCall(
+        CallContext call = CallContext.capture();
+        router.serveUnaryCall(
+                call,
                 getContainerOfSegment(request.getSegmentId()),
                 container -> container.deleteSegment(request.getSegmentId()),
                 segment -> DeleteSegmentResponse.newBuilder()
@@ -194,10 +207,14 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void findOffset(FindOffsetRequest request, StreamObserver<FindOffsetResponse> responses) {
-        serveUnaryCall(
+        CallContext call = CallContext.capture();
+        router.serveUnaryCall(
+                call,
                 getContainerOfSegment(request.getSegmentId()),
                 container -> QueryLimiter.startQuery(
-                        1, () -> container.findOffset(request.getSegmentId(), request.getTimeMillis())),
+                        call.getMemory(),
+                        1,
+                        () -> container.findOffset(request.getSegmentId(), request.getTimeMillis())),
                 offset -> FindOffsetResponse.newBuilder().setOffset(offset).build(),
                 error -> FindOffsetResponse.newBuilder().setError(error).build(),
                 responses);
@@ -206,9 +223,12 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     @Override
     public void findEventTimeRange(
             FindEventTimeRangeRequest request, StreamObserver<FindEventTimeRangeResponse> responses) {
-        serveUnaryCall(
+        CallContext call = CallContext.capture();
+        router.serveUnaryCall(
+                call,
                 getContainerOfSegment(request.getSegmentId()),
                 container -> QueryLimiter.startQuery(
+                        call.getMemory(),
                         1,
                         () -> container.findEventTimeRange(
                                 request.getSegmentId(), request.getSinceMillis(), request.getUntilMillis())),
@@ -222,7 +242,9 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void updateAttributes(UpdateAttributesRequest request, StreamObserver<SegmentResponse> responses) {
+        CallContext call = CallContext.capture();
         respondWithSegment(
+                call,
                 getContainerOfSegment(request.getSegmentId()),
                 container -> container.updateAttributes(
                         request.getSegmentId(), AttributeMessages.toUpdate(request.getChanges())),
@@ -231,9 +253,12 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void scanAttributes(ScanAttributesRequest request, StreamObserver<ScanAttributesResponse> responses) {
-        serveUnaryCall(
+        CallContext call = CallContext.capture();
+        router.serveUnaryCall(
+                call,
                 getContainerOfSegment(request.getSegmentId()),
                 container -> QueryLimiter.startAttributeScan(
+                        call.getMemory(),
                         request.getLimit(),
                         () -> container.scanAttributes(
                                 request.getSegmentId(),
@@ -249,9 +274,11 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void listSegments(ListSegmentsRequest request, StreamObserver<ListSegmentsResponse> responses) {
-        serveUnaryCall(
+        CallContext call = CallContext.capture();
+        router.serveUnaryCall(
+                call,
                 request.getContainerId(),
-                container -> listPage(container, request),
+                container -> listPage(call, container, request),
                 page -> ListSegmentsResponse.newBuilder()
                         .addAllSegments(Lists.transform(page, SegmentService::toDescription))
                         .setHasMore(page.size() == request.getPageSize())
@@ -262,12 +289,15 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void openWriter(OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
-        OpenWriterCall.startCall(router.restrictToCaller(), request, responses);
+        CallContext call = CallContext.capture();
+        OpenWriterCall.startCall(call, router.restrictToCaller(call), request, responses);
     }
 
     @Override
     public void verifyReceipts(VerifyReceiptsRequest request, StreamObserver<VerifyReceiptsResponse> responses) {
-        serveUnaryCall(
+        CallContext call = CallContext.capture();
+        router.serveUnaryCall(
+                call,
                 request.getContainerId(),
                 _ -> CompletableFuture.completedFuture(VerifyReceiptsResponse.getDefaultInstance()),
                 Function.identity(),
@@ -286,8 +316,10 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
 
     @Override
     public void removeWriter(RemoveWriterRequest request, StreamObserver<RemoveWriterResponse> responses) {
+        CallContext call = CallContext.capture();
         var key = new WriterKey(request.getSegmentId(), request.getWriterIdHigh(), request.getWriterIdLow());
-        serveUnaryCall(
+        router.serveUnaryCall(
+                call,
                 getContainerOfSegment(key.segmentId()),
                 container -> container.removeWriter(key, request.getGeneration()),
                 _ -> RemoveWriterResponse.getDefaultInstance(),
@@ -296,10 +328,12 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     }
 
     private void respondWithSegment(
+            CallContext call,
             int containerId,
             Function<Container, CompletableFuture<SegmentInfo>> operation,
             StreamObserver<SegmentResponse> responses) {
-        serveUnaryCall(
+        router.serveUnaryCall(
+                call,
                 containerId,
                 operation,
                 segment -> SegmentResponse.newBuilder()
@@ -309,22 +343,8 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                 responses);
     }
 
-    /** Runs {@code operation} with the caller's scope, and sends the response for its result or its error. */
-    private <T, R> void serveUnaryCall(
-            int containerId,
-            Function<Container, CompletableFuture<T>> operation,
-            Function<T, R> toResponse,
-            Function<ErrorDetail, R> toErrorResponse,
-            StreamObserver<R> responses) {
-        router.restrictToCaller()
-                .dispatchRequest(
-                        containerId,
-                        operation,
-                        result -> completeCall(responses, toResponse.apply(result)),
-                        error -> completeCall(responses, toErrorResponse.apply(error)));
-    }
-
-    private CompletableFuture<List<SegmentInfo>> listPage(Container container, ListSegmentsRequest request) {
+    private CompletableFuture<List<SegmentInfo>> listPage(
+            CallContext call, Container container, ListSegmentsRequest request) {
         int pageSize = request.getPageSize();
         if (pageSize < 1 || pageSize > ProtocolLimits.MAX_LIST_PAGE_SIZE) {
             throw new RequestException(
@@ -332,11 +352,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                     "page_size " + pageSize + " is outside the range 1 to " + ProtocolLimits.MAX_LIST_PAGE_SIZE);
         }
         return QueryLimiter.startListing(
-                CallControl.getCurrent().getMemory(),
-                container,
-                request.getNamePrefix(),
-                request.getStartAfterName(),
-                pageSize);
+                call.getMemory(), container, request.getNamePrefix(), request.getStartAfterName(), pageSize);
     }
 
     static RetentionPolicy toPolicy(RetentionLimits limits) {
@@ -358,6 +374,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                 .setLength(segment.length())
                 .setSealed(segment.sealed())
                 .setSuspended(segment.suspended())
+                .setRetentionVersion(segment.retentionVersion())
                 .setRetention(RetentionLimits.newBuilder()
                         .setMaxAgeMillis(segment.retention().maxAgeMillis())
                         .setMaxSizeBytes(segment.retention().maxSizeBytes()))

@@ -102,6 +102,9 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         if (identity.isPresent()) {
             configuration.setProperty("serverCnxnFactory", NettyServerCnxnFactory.class.getName());
             configuration.setProperty("sslQuorum", "true");
+            // In its default FIPS mode, ZooKeeper has the JDK verify a connecting peer's host name, which JDK 25
+            // refuses to do on a server socket. Otherwise ZooKeeper verifies it itself.
+            configuration.setProperty("fips-mode", "false");
             configuration.putAll(identity.get().exportToZooKeeper(stateDirectory.resolveSibling("authorities.jks")));
         }
         configuration.setProperty("tickTime", "500");

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Runs a ZooKeeper server once, on its own thread. Thread-safe after the server has started.
  *
  * <p>ZooKeeper's {@code ZooKeeperServerEmbedded} only logs an exception of that thread, so its caller waits for the
- * whole start-up timeout and never receives the cause. See journal/hung-test.md.
+ * whole start-up timeout and never receives the cause. See journal/bugs/hung-test.md.
  */
 final class ServerRunner {
     private static final Logger LOG = LoggerFactory.getLogger(ServerRunner.class);

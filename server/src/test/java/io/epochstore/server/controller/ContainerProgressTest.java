@@ -56,6 +56,23 @@ class ContainerProgressTest extends ControllerFixture {
         assertThat(countContainers(2)).isGreaterThanOrEqualTo(3);
     }
 
+    /** Member 1 has had slow appends, and member 3 is idle. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slowAppendsOfAnotherMemberDelayAFailoverUnlessItIsCatchingUp(boolean isCatchingUp) {
+        receivesAppends = (member, _) -> member != 3;
+        heartbeatEdits.put(
+                1L,
+                heartbeat -> heartbeat
+                        .setMaxAppendLatencyMillis(1200)
+                        .getCommitsBuilder()
+                        .setCatchingUp(isCatchingUp));
+        stalls = (member, _) -> member == 2;
+        runForSeconds(7);
+
+        assertThat(countContainers(2) == 0).isEqualTo(isCatchingUp);
+    }
+
     @Test
     void stallOfAllMembersMovesNothingEvenIfTheyRecoverInTurn() {
         stalls = (_, _) -> true;

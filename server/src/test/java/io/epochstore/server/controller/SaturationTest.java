@@ -5,6 +5,7 @@ import static io.epochstore.server.controller.FluidCluster.MEAN_LOAD;
 import static io.epochstore.server.controller.FluidCluster.MEMBER_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.peer.Exclusion;
 import java.util.List;
 import java.util.Random;
@@ -35,7 +36,7 @@ class SaturationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0, 2000, 8000", "1, 0, 2100, 12000", "0, 1, 5000, 20000", "1, 1, 5000, 20000"})
+    @CsvSource({"0, 0, 2000, 8000", "1, 0, 2000, 8000", "0, 1, 3000, 8000", "1, 1, 3000, 8000"})
     void slowMembersChangeEveryMinute(long seed, double moveCostFactor, long maxP99Millis, long maxDelayMillis) {
         cluster.setMoveCostFactor(moveCostFactor);
         var random = new Random(seed);
@@ -128,6 +129,37 @@ class SaturationTest {
         cluster.runForSeconds(90);
 
         assertThat(cluster.getFailoverCount()).isZero();
+    }
+
+    @Test
+    void movesEndAfterABurstOnMembersThatCanCarryALostZone() {
+        runBurst(1.6 * MEAN_LOAD);
+
+        assertThat(cluster.getFailoverCount() + cluster.getHandoffCount()).isZero();
+        assertThat(cluster.getDelayMillis(1)).isLessThan(500);
+    }
+
+    /** Without moves, a member with the mean load would finish its backlog 250 s after the burst. */
+    @Test
+    void movesEndAfterABurstOnMembersWithLittleSpareCapacity() {
+        runBurst(1.2 * MEAN_LOAD);
+
+        KnownBug.expectFailure(
+                "bug-backlog-outlasts-burst",
+                () -> assertThat(cluster.getFailoverCount() + cluster.getHandoffCount())
+                        .isZero());
+    }
+
+    /** Runs a burst of 20 s, and leaves the statistics of the tenth minute after it. */
+    private void runBurst(double capacityBytesPerSecond) {
+        setAllCapacities(capacityBytesPerSecond);
+        cluster.runForSeconds(30);
+        cluster.setDemandFactor(3.5);
+        cluster.runForSeconds(20);
+        cluster.setDemandFactor(1);
+        cluster.runForSeconds(540);
+        cluster.clearStatistics();
+        cluster.runForSeconds(60);
     }
 
     private void setAllCapacities(double bytesPerSecond) {

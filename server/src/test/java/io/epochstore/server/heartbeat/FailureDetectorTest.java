@@ -224,6 +224,20 @@ class FailureDetectorTest {
         assertThat(detector.getHealth(PEER).isFailed()).isEqualTo(expectedFailure);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyFailedPollIsRepeatedBeforeNextTick(boolean pollFails) {
+        streams.getLast().refuseConnection();
+        zooKeeperReachable = !pollFails;
+        runTicks(1);
+
+        zooKeeperReachable = true;
+        peersAreRegistered = false;
+        detector.repeatFailedPolls();
+
+        assertThat(detector.getHealth(PEER).isFailed()).isEqualTo(pollFails);
+    }
+
     @Test
     void relayedPeerHasWholeSilenceTimeout() {
         peersAnswerRelay = true;
@@ -271,6 +285,37 @@ class FailureDetectorTest {
             detector.onTick();
             assertThat(detector.getHealth(PEER).isAlive()).isTrue();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false, true", "true, false, false", "false, true, false"})
+    void newPeerContinuesTimeoutOfAnotherMonitorUnlessItAnswers(
+            boolean sendsHeartbeat, boolean answersRelay, boolean expectedFailure) {
+        long newPeer = PEER + 1;
+        peersAnswerRelay = answersRelay;
+        peersHearPeer = true;
+        detector.setMonitoredPeers(
+                List.of(
+                        Member.newBuilder().setIncarnation(PEER).build(),
+                        Member.newBuilder().setIncarnation(newPeer).build()),
+                MAX_NEW_PEERS_PER_TICK);
+        if (sendsHeartbeat) {
+            sendHeartbeat(newPeer, 0);
+        }
+
+        for (int tick = 0; tick < 4; tick++) {
+            assertThat(detector.getHealth(newPeer).isFailed()).isFalse();
+            streams.getFirst()
+                    .onHeartbeat()
+                    .accept(Heartbeat.newBuilder()
+                            .setIncarnation(PEER)
+                            .addLostPeers(newPeer)
+                            .build());
+            detector.adoptReportedLosses();
+            detector.onTick();
+        }
+
+        assertThat(detector.getHealth(newPeer).isFailed()).isEqualTo(expectedFailure);
     }
 
     private void assertNoPeerFails(int peerCount) {

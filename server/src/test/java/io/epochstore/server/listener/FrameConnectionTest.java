@@ -4,6 +4,7 @@ import static io.epochstore.server.listener.FakeFrameSocket.encodeHeader;
 import static io.epochstore.server.listener.FakeFrameSocket.encodeOpening;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.frame.FrameFormat;
 import io.epochstore.protocol.frame.FrameType;
@@ -150,6 +151,54 @@ final class FrameConnectionTest {
 
         assertThat(sockets).extracting(FakeFrameSocket::getCloseCode).containsOnlyNulls();
         assertThat(requestSizes).hasSize(25);
+    }
+
+    @Test
+    void fewSlowUploadsDelayNoRequestOnAFastLink() {
+        assertThat(measureDelaySecondsBehindSlowUploads(4)).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void slowUploadsThatFillTheBudgetDelayNoRequestBeyondTheBoundOfACall() {
+        int delaySeconds = measureDelaySecondsBehindSlowUploads(14);
+
+        KnownBug.expectFailure(
+                "bug-slow-uploads-delay-large-appends",
+                () -> assertThat(delaySeconds).isLessThanOrEqualTo(30));
+    }
+
+    /** Returns how long a request of 16 MiB waits behind {@code uploadCount} others that each arrive at 256 KiB a second. */
+    private int measureDelaySecondsBehindSlowUploads(int uploadCount) {
+        int slowBytesPerSecond = 256 << 10;
+        ByteBuf slowRequest = encodeRequest(16 << 20);
+        Map<FakeFrameSocket, ByteBuf> uploads = new LinkedHashMap<>();
+        for (int index = 0; index < uploadCount; index++) {
+            ByteBuf unsent = slowRequest.duplicate();
+            FakeFrameSocket socket = openCall();
+            socket.receive(unsent.readSlice(slowBytesPerSecond));
+            uploads.put(socket, unsent);
+        }
+        int fastRequestBytes = (16 << 20) - 1;
+        ByteBuf fastRequest = encodeRequest(fastRequestBytes);
+        FakeFrameSocket fastSocket = openCall();
+
+        int delaySeconds = 0;
+        while (!requestSizes.contains(fastRequestBytes) && delaySeconds++ < 200) {
+            budgetNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+            uploads.forEach((socket, unsent) -> {
+                if (socket.isReading()) {
+                    socket.receive(unsent.readSlice(Math.min(slowBytesPerSecond, unsent.readableBytes())));
+                }
+            });
+            while (fastSocket.isReading() && fastRequest.isReadable()) {
+                fastSocket.receive(fastRequest.readSlice(Math.min(1 << 20, fastRequest.readableBytes())));
+            }
+            sockets.forEach(socket -> socket.advanceSeconds(1));
+        }
+
+        assertThat(sockets).extracting(FakeFrameSocket::getCloseCode).containsOnlyNulls();
+        assertThat(requestSizes).contains(fastRequestBytes);
+        return delaySeconds;
     }
 
     @Test

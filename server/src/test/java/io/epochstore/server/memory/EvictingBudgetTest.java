@@ -214,6 +214,24 @@ class EvictingBudgetTest {
         assertThat(evictedNames).containsExactly("oldest");
     }
 
+    @Test
+    void evictedBytesCountUntilTheirOwnerReleasesThem() {
+        budget = new EvictingBudget("test", memory, STALL_TIMEOUT, () -> nowNanos, /* countsEvictedBytes= */ true);
+        Account first = openAccount("first", 3500);
+        openAccount("second", 3500);
+        nowNanos += STALL_TIMEOUT.toNanos();
+        Account next = openAccount("next", 1192);
+
+        assertThat(next.tryCharge(1)).isFalse();
+        first.release(100);
+        assertThat(next.tryCharge(100)).isTrue();
+        assertThat(next.tryCharge(1)).isFalse();
+        first.close();
+
+        assertThat(next.tryCharge(2000)).isTrue();
+        assertThat(evictedNames).containsExactly("first");
+    }
+
     @CanIgnoreReturnValue
     private Account openAccount(String name, long chargedBytes) {
         Account account = budget.openAccount(name, Urgency.CONTROL, () -> evictedNames.add(name));

@@ -13,6 +13,7 @@ import io.epochstore.simulator.SeedRunner;
 import io.epochstore.simulator.Simulation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -65,12 +66,20 @@ final class ClusterSimulation {
 
     /** Every third seed has overlapping faults. The others take the kinds of single fault in turn. */
     static Result runSeed(long seed) {
-        if (seed % 3 == 0) {
-            return runSeed(seed, 2, ClusterSimulation::runOverlappingFaults);
-        }
+        return findSingleFault(seed)
+                .map(kind -> runSeed(seed, kind))
+                .orElseGet(() -> runSeed(seed, 2, ClusterSimulation::runOverlappingFaults));
+    }
+
+    /** Returns the only fault of {@code seed}, or nothing if it has overlapping faults. */
+    static Optional<FaultKind> findSingleFault(long seed) {
         List<FaultKind> kinds = FaultKind.listSingleFaults();
-        FaultKind kind = kinds.get(Math.floorMod(seed - seed / 3, kinds.size()));
-        return runSeed(seed, kind);
+        return seed % 3 == 0 ? Optional.empty() : Optional.of(kinds.get(Math.floorMod(seed - seed / 3, kinds.size())));
+    }
+
+    /** Returns how many consecutive seeds have every single fault, whichever is the first. */
+    static int computeCoveringSeedCount() {
+        return Math.ceilDiv(3 * FaultKind.listSingleFaults().size(), 2);
     }
 
     static Result runSeed(long seed, FaultKind kind) {

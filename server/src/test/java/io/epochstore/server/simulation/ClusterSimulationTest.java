@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Isolated("It occupies every core and the common pool, which would delay the timers of tests with real nodes")
 class ClusterSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
-    private static final long SEED_COUNT = Long.getLong("simulation.clusterSeedCount", 45);
+    private static final long SEED_COUNT =
+            Long.getLong("simulation.clusterSeedCount", ClusterSimulation.computeCoveringSeedCount());
 
     @Test
     void invariantsHoldUnderFaults() {
@@ -34,6 +35,15 @@ class ClusterSimulationTest {
 
         System.out.printf("%,d seeds acknowledged %,d appends%n", SEED_COUNT, acknowledgementCount.sum());
         assertThat(acknowledgementCount.sum()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void defaultSeedCountCoversEverySingleFault(long firstSeed) {
+        assertThat(LongStream.range(firstSeed, firstSeed + ClusterSimulation.computeCoveringSeedCount())
+                        .boxed()
+                        .flatMap(seed -> ClusterSimulation.findSingleFault(seed).stream()))
+                .containsAll(FaultKind.listSingleFaults());
     }
 
     @Test

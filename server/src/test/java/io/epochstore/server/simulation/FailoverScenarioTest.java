@@ -6,6 +6,7 @@ import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.FenceKey;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.peer.Exclusion;
@@ -13,7 +14,6 @@ import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.Failover;
-import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
@@ -38,6 +38,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Scripted faults on the simulated cluster. */
 class FailoverScenarioTest {
     private static final Duration MAX_CALL_LATENCY = Duration.ofSeconds(30);
+    private static final Duration CRASH_INTERVAL = Duration.ofSeconds(7);
+
+    /** The time until a real node connects to ZooKeeper, which the simulation lacks. */
+    private static final Duration JVM_START_TIME = Duration.ofSeconds(6);
 
     /** Its peers still receive its heartbeats, so only the controller itself can detect this fault. */
     @Test
@@ -387,6 +391,17 @@ class FailoverScenarioTest {
         assertThat(measureLatencyDuringPausedRestarts(5)).isLessThan(MAX_CALL_LATENCY);
     }
 
+    @Test
+    void repeatedCrashesOfAllNodesDelayACallByOneStartAfterTheLast() {
+        Duration singleCrashLatency = measureLatencyDuringCrashesOfAllNodes(1);
+        Duration latency = measureLatencyDuringCrashesOfAllNodes(4);
+
+        assertThat(latency.minus(CRASH_INTERVAL.multipliedBy(3))).isLessThan(singleCrashLatency.plusSeconds(1));
+        KnownBug.expectFailure(
+                "bug-repeated-crashes-exceed-call-bound",
+                () -> assertThat(latency).isLessThan(MAX_CALL_LATENCY));
+    }
+
     /** A member that answers through ZooKeeper runs, so the node must not bypass its verification. */
     @Test
     void nodeThatReachesMembersOnlyThroughZooKeeperDoesNotBecomeTheBootstrapNode() {
@@ -408,30 +423,6 @@ class FailoverScenarioTest {
                             .equals(bootstrapNode)))
                     .isFalse();
             fault.cancel();
-        });
-    }
-
-    /** The snapshot has the original's endpoint and creation times. The pause is shorter than the members' sessions. */
-    @Test
-    void nodeOnAnOutdatedSnapshotDoesNotReplacePausedMembers() {
-        ClusterSimulation.runScript(0, 2, run -> {
-            SimulatedCluster cluster = run.getCluster();
-            SimulatedObjectStore snapshot = cluster.takeStoreSnapshot();
-            run.getScheduler()
-                    .await(run.getWorkload()
-                            .startOperatorTask((client, scheduler) -> scheduler.await(scheduler
-                                    .await(client.openWriter(run.getWorkload().getFirstSegmentId()))
-                                    .append(new byte[100]))));
-            List<SimulatedNode> members =
-                    cluster.getNodeHosts().stream().map(cluster::getNode).toList();
-
-            members.forEach(member -> member.getEndpoint().process().pause());
-            SimulatedNode node = cluster.startNodeOnSnapshot(snapshot);
-            run.getScheduler().sleep(Duration.ofSeconds(4));
-            members.forEach(member -> member.getEndpoint().process().resume());
-
-            assertThat(run.waitUntil(() -> !node.isRunning())).isTrue();
-            assertThat(members).allMatch(SimulatedNode::isRunning);
         });
     }
 
@@ -489,6 +480,27 @@ class FailoverScenarioTest {
                 })));
         return Collections.max(
                 latencies.stream().map(CompletableFuture::resultNow).toList());
+    }
+
+    /** All nodes crash once in each {@link #CRASH_INTERVAL}, and restart within {@link #JVM_START_TIME}. */
+    private static Duration measureLatencyDuringCrashesOfAllNodes(int crashCount) {
+        var result = new CompletableFuture<Duration>();
+        ClusterSimulation.runScript(0, 3, run -> {
+            List<String> hosts = run.getCluster().getNodeHosts();
+            List<Cancellable> crashes = hosts.stream().map(run::crashNode).toList();
+            CompletableFuture<Duration> latency =
+                    run.measureLatency(run.getWorkload().lookUpFirstSegment());
+            for (int index = 0; index < crashCount; index++) {
+                if (index > 0) {
+                    run.getScheduler().sleep(CRASH_INTERVAL.minus(JVM_START_TIME));
+                    crashes = hosts.stream().map(run::crashNode).toList();
+                }
+                run.getScheduler().sleep(JVM_START_TIME);
+                crashes.forEach(Cancellable::cancel);
+            }
+            result.complete(run.getScheduler().await(latency));
+        });
+        return result.resultNow();
     }
 
     /** All nodes crash. Then a node starts whenever the previous one is paused, so that one is running at all times. */

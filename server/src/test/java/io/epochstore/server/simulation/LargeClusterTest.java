@@ -7,10 +7,14 @@ import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.Simulation;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The loss of the controller's zone in a large simulated cluster. {@code docs/testing.md} has the command for 1,000 nodes. */
 class LargeClusterTest {
@@ -22,16 +26,30 @@ class LargeClusterTest {
 
     @Test
     void silentZoneFailsOverWithinFiveSeconds() {
-        var simulation = new Simulation(SEED, Long.MAX_VALUE);
+        runScenario(NODE_COUNT, SEED, /* disconnectsStandbys= */ false);
+    }
+
+    /** Their ZooKeeper server is in the lost zone, so a member that has monitored no other zone member replaces the controller. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void silentZoneFailsOverWithinFiveSecondsAlthoughStandbysLoseZooKeeper(long seed) {
+        runScenario(15, seed, /* disconnectsStandbys= */ true);
+    }
+
+    private static void runScenario(int nodeCount, long seed, boolean disconnectsStandbys) {
+        var simulation = new Simulation(seed, Long.MAX_VALUE);
         var history = new History(simulation);
         new RunLog(simulation, history)
                 .captureDuring(() -> simulation.run(environment -> loseZone(
-                        new SimulatedCluster(simulation, history, NODE_COUNT, CONTAINER_COUNT),
+                        new SimulatedCluster(simulation, history, nodeCount, CONTAINER_COUNT),
                         history,
+                        disconnectsStandbys,
                         environment.scheduler())));
     }
 
-    private static void loseZone(SimulatedCluster cluster, History history, Scheduler scheduler) {
+    private static void loseZone(
+            SimulatedCluster cluster, History history, boolean disconnectsStandbys, Scheduler scheduler) {
+        int nodeCount = cluster.getNodeHosts().size();
         AssignmentObserver assignments = cluster.getAssignments();
         cluster.getZooKeeper().startServer(SimulatedZooKeeper.Snapshot.EMPTY);
         for (String host : cluster.getNodeHosts()) {
@@ -43,10 +61,10 @@ class LargeClusterTest {
                         && assignments.getAssignment().getMembersList().stream()
                                         .filter(MemberEntry::getLive)
                                         .count()
-                                == NODE_COUNT,
+                                == nodeCount,
                 scheduler);
         // The standbys connect to 80 peers a second.
-        scheduler.sleep(Duration.ofSeconds(2 + NODE_COUNT / 80));
+        scheduler.sleep(Duration.ofSeconds(2 + nodeCount / 80));
 
         Assignment before = assignments.getAssignment();
         String zone = cluster.getZone(assignments.getHost(before.getController()));
@@ -58,6 +76,11 @@ class LargeClusterTest {
         cluster.getNodeHosts().stream()
                 .filter(lostHosts::contains)
                 .forEach(host -> cluster.getNode(host).getEndpoint().process().pause());
+        if (disconnectsStandbys) {
+            cluster.getNetwork()
+                    .addFault(new LinkFault(
+                            LinkFault.Kind.DROP, listStandbyHosts(before, zone), List.of(SimulatedZooKeeper.HOST)));
+        }
         Duration failoverTime = measureTimeUntil(
                 () -> assignments.getAssignment().getContainersList().stream()
                         .allMatch(entry ->
@@ -66,9 +89,9 @@ class LargeClusterTest {
 
         System.out.printf(
                 "RESULT %d nodes and %d containers: started in %d ms; %d nodes failed over in %d ms and %d writes%n",
-                NODE_COUNT,
+                nodeCount,
                 CONTAINER_COUNT,
-                startTime.plus(START_INTERVAL.multipliedBy(NODE_COUNT)).toMillis(),
+                startTime.plus(START_INTERVAL.multipliedBy(nodeCount)).toMillis(),
                 lostHosts.size(),
                 failoverTime.toMillis(),
                 assignments.getAssignment().getWriteCount() - before.getWriteCount());
@@ -76,6 +99,16 @@ class LargeClusterTest {
         assertThat(history.getEvents(History.Failover.class))
                 .map(History.Failover::host)
                 .hasSameElementsAs(lostHosts);
+    }
+
+    /** Returns the first member of each zone other than {@code controllerZone}. */
+    private static List<String> listStandbyHosts(Assignment assignment, String controllerZone) {
+        Set<String> zones = new HashSet<>(Set.of(controllerZone));
+        return assignment.getMembersList().stream()
+                .map(MemberEntry::getMember)
+                .filter(member -> zones.add(member.getZone()))
+                .map(member -> member.getNodeId())
+                .toList();
     }
 
     private static Duration measureTimeUntil(BooleanSupplier condition, Scheduler scheduler) {

@@ -101,6 +101,11 @@ final class SimulatedCluster {
         return startMisconfiguredNode(snapshot, zooKeeper);
     }
 
+    /** Starts a node that the clients can reach, and whose claims are no violation. */
+    void restartNodeOnSnapshot(String host, SimulatedObjectStore snapshot) {
+        startNode(host, host, snapshot, zooKeeper);
+    }
+
     SimulatedNode startNodeOnSecondZooKeeper() {
         var ensemble = new SimulatedZooKeeper("zookeeper-2", simulation, network, (_, _) -> {});
         ensemble.startServer(SimulatedZooKeeper.Snapshot.EMPTY);

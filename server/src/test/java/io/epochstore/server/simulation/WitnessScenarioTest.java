@@ -36,6 +36,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.assertj.core.api.Condition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -197,6 +198,11 @@ class WitnessScenarioTest {
             zooKeeper.startServer(Snapshot.EMPTY);
             scenario.scheduler().sleep(Duration.ofSeconds(10));
 
+            // The controller's copy in the assignment would expose the lost tail too.
+            assertThat(zooKeeper.takeSnapshot().znodes())
+                    .hasKeySatisfying(new Condition<>(
+                            path -> path.endsWith("/positions/" + scenario.getContainerId()),
+                            "the container's position"));
             scenario.assertLostTailIsReported();
         });
     }

@@ -1,5 +1,6 @@
 package io.epochstore.server.zookeeper;
 
+import static io.epochstore.runtime.network.LoopbackPorts.findFreePort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
@@ -12,6 +13,7 @@ import io.epochstore.server.security.TlsIdentity;
 import io.epochstore.server.security.ZooKeeperSecurity;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.CreateMode;
@@ -100,6 +103,29 @@ class ZooKeeperTlsTest {
                         .join();
             }
         }
+    }
+
+    @Test
+    void ensembleFormsAQuorum() throws Exception {
+        List<String> servers = Stream.generate(() -> HOST + ":" + findFreePort() + ":" + findFreePort())
+                .limit(2)
+                .toList();
+        TlsIdentity identity = issueIdentity("server", newAuthority, HOST);
+
+        try (EmbeddedZooKeeper first = startMember(new EmbeddedZooKeeper.Ensemble(1, servers), identity);
+                EmbeddedZooKeeper _ = startMember(new EmbeddedZooKeeper.Ensemble(2, servers), identity)) {
+            assertThat(tryConnect(issueIdentity("client", oldAuthority, HOST), first, 60))
+                    .isTrue();
+        }
+    }
+
+    private EmbeddedZooKeeper startMember(EmbeddedZooKeeper.Ensemble ensemble, TlsIdentity identity)
+            throws IOException {
+        return EmbeddedZooKeeper.start(
+                HostAndPort.fromParts(HOST, findFreePort()),
+                directory.resolve("server-" + ensemble.serverId()),
+                ensemble,
+                Optional.of(identity));
     }
 
     private EmbeddedZooKeeper startServer(String certificateHost) throws Exception {

@@ -58,7 +58,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     /**
      * Shows whether a long run levels off. Off by default because each sample lists the store and pauses the nodes for a
-     * full garbage collection, which distorts cost and latency. See journal/soak.md.
+     * full garbage collection, which distorts cost and latency. See journal/experiments/soak.md.
      */
     @Option(
             names = "--series",

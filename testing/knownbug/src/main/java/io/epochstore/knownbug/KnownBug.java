@@ -27,6 +27,6 @@ public final class KnownBug {
             throw new AssertionError("the test of " + journalEntry + " failed outside its assertion", unexpected);
         }
         throw new AssertionError("the test of " + journalEntry
-                + " passes; if the bug is fixed, remove expectFailure and the entry in the README's known issues");
+                + " passes; if the bug is fixed, remove expectFailure and the entry in docs/known-issues.md");
     }
 }

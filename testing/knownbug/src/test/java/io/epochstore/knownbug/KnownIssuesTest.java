@@ -12,20 +12,18 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The README's known issues, the expected failures and the journal must name the same bugs. */
+/** The known issues, the expected failures and the journal must name the same bugs. */
 class KnownIssuesTest {
     private static final Path ROOT = Path.of("../..");
 
     @Test
-    void readmeListsExactlyTheExpectedFailures() throws IOException {
-        List<String> sections =
-                findGroups("(?s)\n## Known issues\n(.*?)\n## ", Files.readString(ROOT.resolve("README.md")));
-        assertThat(sections).hasSize(1);
+    void knownIssuesListExactlyTheExpectedFailures() throws IOException {
+        String knownIssues = Files.readString(ROOT.resolve("docs/known-issues.md"));
 
-        assertThat(findGroups("\\(journal/(bug-[a-z0-9.-]+)\\.md\\)", sections.get(0)))
+        assertThat(findGroups("\\(\\.\\./journal/bugs/(bug-[a-z0-9.-]+)\\.md\\)", knownIssues))
                 .containsExactlyInAnyOrderElementsOf(findExpectedFailures())
-                .allSatisfy(entry ->
-                        assertThat(ROOT.resolve("journal/" + entry + ".md")).exists());
+                .allSatisfy(entry -> assertThat(ROOT.resolve("journal/bugs/" + entry + ".md"))
+                        .exists());
     }
 
     private static Set<String> findExpectedFailures() throws IOException {

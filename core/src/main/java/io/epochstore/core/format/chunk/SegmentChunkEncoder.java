@@ -13,7 +13,7 @@ import java.util.List;
 /**
  * What the writers of a node's segment chunks share. Thread-safe.
  *
- * <p>Packs stay raw. Compaction rewrites their bytes soon, and compresses them once, in full blocks (journal/compression.md).
+ * <p>Packs stay raw. Compaction rewrites their bytes soon, and compresses them once, in full blocks (journal/decisions/compression.md).
  */
 public final class SegmentChunkEncoder {
     private final ExtentCodec codec;

@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Compresses with the zstd library at {@code level}. Thread-safe. */
 public record ZstdCompressor(int level) implements BlockCompressor {
-    /** The ratio of telemetry at level 3, for less CPU time (journal/compression.md). */
+    /** The ratio of telemetry at level 3, for less CPU time (journal/decisions/compression.md). */
     public static final int DEFAULT_LEVEL = 2;
 
     /** Higher levels compress under 30 MB a second on a core, which is less than a node ingests. */

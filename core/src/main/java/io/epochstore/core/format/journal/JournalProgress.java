@@ -7,11 +7,12 @@ import io.epochstore.core.format.layout.ProgressKey;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
 /**
- * The markers by which a contender tells a run of lost journal records from the journal's end. Marker {@code k} precedes record
- * {@code k * INTERVAL}. All methods that use the store block for one round.
+ * The markers by which a contender tells a run of lost journal records from the journal's end. Marker {@code k} precedes the commit
+ * of record {@code k * INTERVAL}.
  *
  * <p>With marker {@code k}, the owner repeats those whose index is {@code k} rounded down to a multiple of a power of two. A
  * contender reads those whose index is its own rounded up. These sets intersect, so the loss of all earlier markers hides nothing.
@@ -24,23 +25,23 @@ public final class JournalProgress {
 
     private JournalProgress() {}
 
-    /** Creates the markers, if any, that must precede the record of {@code version}. */
-    static void createMarkers(ContainerStore store, Scheduler scheduler, JournalState version) {
+    /** Creates the markers, if any, that must exist before {@code version} takes effect. Its predecessor must have committed. */
+    static CompletableFuture<Void> createMarkers(ContainerStore store, Scheduler scheduler, JournalState version) {
         if (version.offset() % INTERVAL == 0) {
             long index = version.offset() / INTERVAL;
             List<ProgressKey> keys = toKeys(version, streamStrides().map(stride -> index - index % stride));
-            Parallel.forEach(
-                    scheduler,
-                    "progress-write",
-                    keys.size(),
-                    keys,
-                    key -> store.createObject(key, Envelope.encode(store.clusterId(), key, new byte[0])));
+            return CompletableFuture.allOf(keys.stream()
+                    .map(key -> scheduler.fork(
+                            "progress-write",
+                            () -> store.createObject(key, Envelope.encode(store.clusterId(), key, new byte[0]))))
+                    .toArray(CompletableFuture<?>[]::new));
         }
+        return CompletableFuture.allOf();
     }
 
     /**
      * Returns an offset above {@code endOffset} below which the journal of {@code version} must be complete, or 0 if no marker
-     * shows one. The record before a marker is not required, since nothing depends on the last record.
+     * shows one. The record before a marker is not required, since nothing depends on the last record. Blocks.
      */
     public static long findRequiredEnd(
             ContainerStore store, Scheduler scheduler, JournalState version, long endOffset) {

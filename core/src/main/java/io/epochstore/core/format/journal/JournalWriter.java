@@ -166,11 +166,12 @@ public final class JournalWriter {
         JournalKey key = newState.getJournalKey(newState.offset());
         byte[] content =
                 JournalCodec.encode(store.clusterId(), key, new JournalRecord.Delta(edits, timeMillis), newState);
-        JournalProgress.createMarkers(store, environment.scheduler(), newState);
+        CompletableFuture<Void> markers = JournalProgress.createMarkers(store, environment.scheduler(), newState);
         SlotWriter.writeSlot(store, key, Unpooled.wrappedBuffer(content));
         // The first record permits no acknowledgement and no deletion that a successor could contradict.
         if (key.offset() > JournalState.FIRST_SLOT) {
             Fences.throwIfFenced(store, newState.getJournalFence());
+            environment.scheduler().await(markers);
             witnessRecord.accept(newState);
         }
         return newState;

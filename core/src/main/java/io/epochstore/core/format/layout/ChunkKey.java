@@ -1,6 +1,7 @@
 package io.epochstore.core.format.layout;
 
 import io.epochstore.objectstore.BucketLayout;
+import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -57,5 +58,10 @@ public sealed interface ChunkKey permits EpochKey, SystemChunkKey, SegmentChunkK
     /** Returns the prefix of all keys of an epoch, except its epoch record. */
     static String formatEpochPrefix(int containerId, long epoch) {
         return formatContainerPrefix(containerId) + "E" + epoch + "/";
+    }
+
+    /** Returns the prefix of all keys of {@code kind} that {@code epoch} has written. */
+    static String formatKindPrefix(int containerId, long epoch, ObjectKind kind) {
+        return formatEpochPrefix(containerId, epoch) + kind.name().toLowerCase(Locale.ROOT) + "/";
     }
 }

@@ -31,10 +31,15 @@ public record SegmentChunkKey(int containerId, long epoch, long segmentId, long 
         return ObjectKind.SEGMENT;
     }
 
+    /** Returns whether {@code chunkKey}, the text of any {@link ChunkKey}, names a segment chunk. It is faster than parsing. */
+    public static boolean isSegmentChunk(String chunkKey) {
+        return chunkKey.contains("/segment/");
+    }
+
     @Override
     public String format() {
-        return ChunkKey.formatEpochPrefix(containerId, epoch) + "segment/" + segmentId + "/O" + startOffset + "-"
-                + serial + BucketLayout.formatSuffix(bucket);
+        return ChunkKey.formatKindPrefix(containerId, epoch, kind()) + segmentId + "/O" + startOffset + "-" + serial
+                + BucketLayout.formatSuffix(bucket);
     }
 
     @Override

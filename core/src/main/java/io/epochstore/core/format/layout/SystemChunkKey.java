@@ -1,7 +1,6 @@
 package io.epochstore.core.format.layout;
 
 import io.epochstore.objectstore.BucketLayout;
-import java.util.Locale;
 
 /** The key of a chunk of a system segment. Offsets count chunks from 0 in each epoch, so the next key is computable. */
 public sealed interface SystemChunkKey extends ChunkKey
@@ -46,7 +45,7 @@ public sealed interface SystemChunkKey extends ChunkKey
 
     @Override
     default String format() {
-        return ChunkKey.formatEpochPrefix(containerId(), epoch())
-                + kind().name().toLowerCase(Locale.ROOT) + "/O" + offset() + BucketLayout.formatSuffix(bucket());
+        return ChunkKey.formatKindPrefix(containerId(), epoch(), kind()) + "O" + offset()
+                + BucketLayout.formatSuffix(bucket());
     }
 }

@@ -10,6 +10,7 @@ import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SlotWriter;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
@@ -101,7 +102,7 @@ public final class EpochLog implements AutoCloseable {
     /** Leaves a record the time of 8 commits, before a log of one copy waits for it. */
     private static final int RECORD_INTERVAL = Format.LOG_WINDOW - 8;
 
-    /** How long a stored chunk waits for its last copy in a healthy bucket, before it asks for a confirmation too. */
+    /** How long a stored chunk waits for its last copy, before it asks for a confirmation too. */
     private static final Duration LAST_COPY_TIMEOUT = Duration.ofMillis(50);
 
     private static final Duration REFUSED_COPY_RETRY_DELAY = Duration.ofMillis(200);
@@ -169,6 +170,9 @@ public final class EpochLog implements AutoCloseable {
     // The same for the witness.
     private long witnessingOffset;
     private long witnessedOffset;
+
+    /** Whether the latest chunk has committed without its last copy, so that the next ones do not wait for theirs. */
+    private boolean isLastCopyLate;
 
     private boolean appendRequested;
     private boolean pulling;
@@ -302,7 +306,8 @@ public final class EpochLog implements AutoCloseable {
         renewLeaseIfDue(index);
         ByteBuf content = pending.chunk.bytes().retainedDuplicate();
         Futures.addCallback(
-                SlotWriter.writeSlotAsync(selectStore(pending.requests), getCopy(pending, index), content, scheduler)
+                RequestTag.callDeferrable(() -> SlotWriter.writeSlotAsync(
+                                selectStore(pending.requests), getCopy(pending, index), content, scheduler))
                         .whenComplete((_, _) -> content.release()),
                 _ -> executor.execute(() -> onCopyWritten(pending, index)),
                 cause -> executor.execute(() -> onCopyFailed(pending, index, cause)));
@@ -419,7 +424,8 @@ public final class EpochLog implements AutoCloseable {
     }
 
     private void awaitLastCopy(PendingChunk pending) {
-        if (store.buckets().isHealthy(buckets.get(Integer.numberOfTrailingZeros(~pending.storedMask)))) {
+        int lastBucket = buckets.get(Integer.numberOfTrailingZeros(~pending.storedMask));
+        if (!isLastCopyLate && store.buckets().isReachable(lastBucket)) {
             pending.lastCopyTimer = executor.schedule(LAST_COPY_TIMEOUT, () -> {
                 pending.needsConfirmation = true;
                 commitStoredChunks();
@@ -480,7 +486,8 @@ public final class EpochLog implements AutoCloseable {
         while (!window.isEmpty() && committedOffset < witnessedOffset && isConfirmed(window.getFirst())) {
             PendingChunk pending = window.removeFirst();
             committedOffset++;
-            if (!isComplete(pending)) {
+            isLastCopyLate = !isComplete(pending);
+            if (isLastCopyLate) {
                 incomplete.addLast(pending);
                 if (incomplete.size() == 1) {
                     scheduleAbandonment();

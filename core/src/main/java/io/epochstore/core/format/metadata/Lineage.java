@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
  * The histories from which a container's state descends, and the public segment ids that they define. Immutable.
@@ -87,11 +86,6 @@ public final class Lineage {
         return lineage;
     }
 
-    /** Returns the histories, from the root to the current one. */
-    public List<HistoryRow> listHistories() {
-        return histories.stream().map(History::row).toList();
-    }
-
     /** Returns the first epoch of the current history, which identifies it. */
     public long getFirstEpoch() {
         return histories.getLast().row.firstEpoch();
@@ -99,14 +93,6 @@ public final class Lineage {
 
     public boolean isRoot() {
         return histories.size() == 1;
-    }
-
-    /** Returns whether {@code epoch} is of the current history or an inherited part of an earlier one, and so not discarded. */
-    public boolean containsEpoch(long epoch) {
-        return (epoch >= getFirstEpoch() && Format.isSameHistory(getFirstEpoch(), epoch))
-                || IntStream.range(1, histories.size())
-                        .anyMatch(index -> epoch >= histories.get(index - 1).row.firstEpoch()
-                                && epoch <= histories.get(index).row.parentEpoch());
     }
 
     /**

@@ -3,6 +3,7 @@ package io.epochstore.core.maintenance.audit;
 import static java.util.Objects.requireNonNullElse;
 
 import io.epochstore.core.api.AuditStatus;
+import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
@@ -15,6 +16,7 @@ import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
 import io.epochstore.core.write.checkpoint.Urgency;
+import io.epochstore.objectstore.BucketRouter;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Parallel;
@@ -93,6 +95,38 @@ public final class Auditor {
                 }
                 complete.set(requests.completedTokens().contains(token));
             });
+        }
+    }
+
+    /**
+     * Lists every log bucket in use, and blocks until their orphans are marked. Other audits omit one that is unreachable.
+     *
+     * @throws ObjectStoreException if one is unreachable
+     */
+    public void auditLogBuckets() {
+        BucketRecord buckets = context.store().buckets().getRecord();
+        buckets.listInUse().stream()
+                .filter(bucket -> buckets.getRole(bucket) == BucketRecord.Role.LOG)
+                .forEach(bucket -> loop.runExclusively(() -> auditLogBucket(bucket)));
+    }
+
+    private void auditLogBucket(int bucket) {
+        String prefix = ChunkKey.formatContainerPrefix(context.store().containerId());
+        String cursor = BucketRouter.formatFirstCursor(bucket);
+        do {
+            verifyListed(bucket);
+            ListPage page = bucketListings.listPage(prefix, cursor);
+            // The listing is empty if the bucket has become unreachable meanwhile.
+            verifyListed(bucket);
+            cursor = scanner.auditPage(page).nextCursor();
+        } while (cursor != null && BucketRouter.locateCursor(cursor) == bucket);
+    }
+
+    private void verifyListed(int bucket) {
+        if (!context.store().buckets().getListedBuckets().contains(bucket)) {
+            throw new ObjectStoreException(
+                    ObjectStoreException.Kind.TRANSIENT,
+                    "log bucket " + bucket + " is not audited, because it is unreachable");
         }
     }
 

@@ -5,6 +5,7 @@ import io.epochstore.core.format.journal.GarbageRange;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.ObjectKind;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.core.format.layout.TableKey;
@@ -33,7 +34,8 @@ import org.slf4j.LoggerFactory;
 /** Finds stored chunks that nothing references, and marks them. Thread-safe; its methods block. */
 final class OrphanScanner {
     private static final Logger LOGGER = LoggerFactory.getLogger(OrphanScanner.class);
-    private static final List<String> SYSTEM_SEGMENT_PREFIXES = List.of("log/", "journal/", "pack/", "table/");
+    private static final List<ObjectKind> SYSTEM_SEGMENT_KINDS =
+            List.of(ObjectKind.LOG, ObjectKind.JOURNAL, ObjectKind.PACK, ObjectKind.TABLE);
 
     /** A chunk whose mark lies deeper in the garbage queue is marked twice, which costs one redundant deletion. */
     private static final int MAX_SCANNED_MARKS = 16_384;
@@ -59,7 +61,7 @@ final class OrphanScanner {
      */
     void auditFencedEpoch(long epoch) {
         auditSystemSegments(epoch);
-        auditPrefix(ChunkKey.formatEpochPrefix(store.containerId(), epoch) + "progress/");
+        auditPrefix(ChunkKey.formatKindPrefix(store.containerId(), epoch, ObjectKind.PROGRESS));
         if (context.host()
                 .readDurable(version -> KeyClassifier.isSuccessorRepaired(version.metadata(), store, epoch))) {
             return;
@@ -77,13 +79,12 @@ final class OrphanScanner {
 
     /** Audits the log, journal, packs and tables that {@code epoch} wrote. */
     void auditSystemSegments(long epoch) {
-        String epochPrefix = ChunkKey.formatEpochPrefix(store.containerId(), epoch);
         Parallel.forEach(
                 context.getScheduler(),
                 "audit-list",
-                SYSTEM_SEGMENT_PREFIXES.size(),
-                SYSTEM_SEGMENT_PREFIXES,
-                prefix -> auditPrefix(epochPrefix + prefix));
+                SYSTEM_SEGMENT_KINDS.size(),
+                SYSTEM_SEGMENT_KINDS,
+                kind -> auditPrefix(ChunkKey.formatKindPrefix(store.containerId(), epoch, kind)));
     }
 
     /** Audits the page at the saved {@code cursor}, or the first page of its bucket if that rejects the cursor as too old. */
@@ -107,7 +108,7 @@ final class OrphanScanner {
         } while (cursor != null);
     }
 
-    private ListPage auditPage(ListPage page) {
+    ListPage auditPage(ListPage page) {
         markOrphans(page.objects().stream().map(ListPage.Entry::key).toList());
         return page;
     }

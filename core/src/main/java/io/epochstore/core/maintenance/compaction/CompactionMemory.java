@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Both hold their bytes while they wait for the store, so the rate of each is proportional to its memory. As the backlog of
  * compaction grows, memory moves from the append budget to the compaction budget. That slows the writers and speeds up
- * compaction until their rates are equal (journal/compaction-backlog.md).
+ * compaction until their rates are equal (journal/decisions/compaction-backlog.md).
  */
 public final class CompactionMemory {
     // Multiples of the append budget: the overdue bytes at which memory starts to move, and at which all of it has

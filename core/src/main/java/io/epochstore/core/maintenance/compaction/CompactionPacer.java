@@ -23,7 +23,7 @@ import java.util.function.LongSupplier;
  *
  * <p>A compacted byte earns the ratio of the recently appended bytes to the backlog. The backlog therefore settles at what the
  * recent appends have added to it, whichever fraction of them needs compaction. With idle processors, compaction waits for the
- * store, and slower appends would not help it. See journal/compaction-pacing.md.
+ * store, and slower appends would not help it. See journal/decisions/compaction-pacing.md.
  */
 public final class CompactionPacer implements IngestPacer {
     private static final Duration RECENT_PERIOD = Duration.ofSeconds(15);

@@ -95,8 +95,8 @@ record PackSummary(CompactionBacklog backlog, long extentCount, List<PackedSegme
             }
         }
         // Under steady load every pack becomes sparse. Evicting a segment that will fill a chunk in time would make
-        // younger
-        // packs sparse in turn, and evicting only the others would shrink their chunks without freeing the pack.
+        // younger packs sparse in turn, and evicting only the others would shrink their chunks without freeing the
+        // pack.
         for (List<PackedSegment> members : sparsePacks) {
             if (members.stream().noneMatch(PackedSegment::fillsChunkInTime)) {
                 members.forEach(PackedSegment::requireEviction);

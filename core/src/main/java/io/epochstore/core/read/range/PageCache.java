@@ -2,6 +2,7 @@ package io.epochstore.core.read.range;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.format.layout.SegmentChunkKey;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ObjectContent;
@@ -51,9 +52,6 @@ final class PageCache {
 
     /** Any tenant may wait for a load, so it must not queue behind the other requests of the one that started it. */
     private static final RequestTag LOAD_TAG = new RequestTag(RequestClass.QUERY, TENANT);
-
-    /** A segment chunk has one segment, so other readers rarely need its pages. Parsing each key would cost as much as a hit. */
-    private static final String SEGMENT_CHUNK_INFIX = "/segment/";
 
     private record PageId(View view, String key, long index) {}
 
@@ -186,12 +184,15 @@ final class PageCache {
             this.timers = timers;
         }
 
-        /** A read whose shared GET fails or finds nothing makes its own, so only content is shared. */
+        /**
+         * A read whose shared GET fails or finds nothing makes its own, so only content is shared. A segment chunk is not cached,
+         * since other readers rarely need its pages.
+         */
         @Override
         public Optional<ObjectContent> read(String key, ByteRange range) {
             if (range instanceof ByteRange.Bounded(long offset, int length)
                     && length <= MAX_RANGE_BYTES
-                    && !key.contains(SEGMENT_CHUNK_INFIX)) {
+                    && !SegmentChunkKey.isSegmentChunk(key)) {
                 var id = new PageId(this, key, offset / PAGE_BYTES);
                 Page page = retainPage(id, length);
                 if (page == null && recordMiss(id, length, environment.clock().nanoTime())) {

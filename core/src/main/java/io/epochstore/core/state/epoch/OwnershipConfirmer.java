@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * isolated ones, which cause few requests, and sequential ones, whose throughput depends on their latency.
  */
 public final class OwnershipConfirmer {
-    /** How long a read waits for a commit before it probes. Exceeds the longest commit interval. */
+    /** How long a read waits for a commit before it probes. With a longer commit interval, reads probe at once. */
     private static final Duration COMMIT_TIMEOUT = Duration.ofMillis(300);
 
     /** After this many slots, each within {@link #COMMIT_TIMEOUT} of its predecessor, another one is expected. */

@@ -132,6 +132,14 @@ public final class SegmentState {
     }
 
     public SegmentInfo toInfo() {
-        return new SegmentInfo(getId(), getName(), getStartOffset(), length, isSealed(), getRetention(), isSuspended());
+        return new SegmentInfo(
+                getId(),
+                getName(),
+                getStartOffset(),
+                length,
+                isSealed(),
+                getRetention(),
+                getRetentionVersion(),
+                isSuspended());
     }
 }

@@ -14,7 +14,7 @@ import java.util.Set;
  * <p>Such a <em>direct</em> chunk saves compaction a read and a write of its bytes, but remains an object of its own for the
  * whole retention period. A token bucket therefore keeps the mean size of the node's segment chunks above a minimum: every
  * checkpointed byte earns credit, and a direct chunk costs the objects that it adds to those of full chunks. The size
- * threshold falls as the credit grows, so the credit goes to the node's largest runs (journal/direct-chunks.md).
+ * threshold falls as the credit grows, so the credit goes to the node's largest runs (journal/decisions/direct-chunks.md).
  */
 public final class DirectChunkPolicy {
     /** No direct chunk is smaller than the minimum mean size divided by this. */

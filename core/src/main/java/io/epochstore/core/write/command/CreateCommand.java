@@ -2,6 +2,7 @@ package io.epochstore.core.write.command;
 
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.write.commit.Charges;
 import java.util.OptionalLong;
@@ -64,6 +65,7 @@ public final class CreateCommand extends Command<SegmentInfo> {
                 startOffset,
                 startOffset,
                 false,
-                retention);
+                retention,
+                SegmentRow.FIRST_RETENTION_VERSION);
     }
 }

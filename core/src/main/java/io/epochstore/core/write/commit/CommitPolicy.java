@@ -26,6 +26,9 @@ public record CommitPolicy(
     /** The highest commit latency of a fast log. S3 Express takes about 15 ms, and even a small PUT to S3 Standard 30. */
     static final Duration FAST_LOG_LATENCY = Duration.ofMillis(24);
 
+    /** A fast log takes longer only if its commits wait for journal records, each of which then covers several chunks. */
+    private static final Duration DEGRADED_LOG_LATENCY = Duration.ofMillis(80);
+
     static final int PHASE_COUNT = 4;
 
     public CommitPolicy {
@@ -71,11 +74,15 @@ public record CommitPolicy(
      *
      * <p>Additional PUTs go where they shorten the wait of the most bytes, and to a fast log, which is of no use if appends wait
      * much longer for their PUT to start than for it to finish.
+     *
+     * @param hasFastReads whether the log's GETs show that it is fast. Its commits may not, since a long period makes chunks large
      */
-    long computeCommitsPerCycle(long cycleNanos, double bytesPerNano, long latencyNanos) {
+    long computeCommitsPerCycle(long cycleNanos, double bytesPerNano, long latencyNanos, boolean hasFastReads) {
         long minNanos = minInterval.toNanos();
-        long count =
-                latencyNanos <= FAST_LOG_LATENCY.toNanos() ? Long.highestOneBit(baseInterval.toNanos() / minNanos) : 1;
+        long fastNanos = latencyNanos > DEGRADED_LOG_LATENCY.toNanos() ? 2 * minNanos : minNanos;
+        long count = hasFastReads || latencyNanos <= FAST_LOG_LATENCY.toNanos()
+                ? Math.max(1, Long.highestOneBit(baseInterval.toNanos() / fastNanos))
+                : 1;
         while (bytesPerNano * cycleNanos / count > bytesPerCommit && cycleNanos / count >= 2 * minNanos) {
             count *= 2;
         }

@@ -71,6 +71,9 @@ public final class GroupCommit implements EpochLog.Source {
     /** The last request for which the open chunk waits although it is due, or 0 if it is not yet due. */
     private long awaitedSerial;
 
+    /** The last request that the previous chunk has awaited in vain, or 0. It does not wait for another period. */
+    private long overdueSerial;
+
     private @Nullable CompletableFuture<Void> drained;
     private volatile long committedOffset;
     private volatile boolean commitPending;
@@ -221,7 +224,13 @@ public final class GroupCommit implements EpochLog.Source {
 
     /** Writes the open chunk if it is due and a slot is available. The first chunk after an idle interval is due at once. */
     public void writeIfDue() {
-        if (open.chargedBytes >= settings.targetChunkBytes() || (schedule.isDue() && !holdForQueuedRequests())) {
+        boolean hasOverdueRequests = overdueSerial != 0 && appliedSerial >= overdueSerial;
+        if (hasOverdueRequests) {
+            overdueSerial = 0;
+        }
+        if (hasOverdueRequests
+                || open.chargedBytes >= settings.targetChunkBytes()
+                || (schedule.isDue() && !holdForQueuedRequests())) {
             writeIfSlotAvailable();
         }
     }
@@ -248,6 +257,7 @@ public final class GroupCommit implements EpochLog.Source {
     }
 
     private void endHold() {
+        overdueSerial = awaitedSerial > appliedSerial ? awaitedSerial : 0;
         awaitedSerial = appliedSerial;
         writeIfSlotAvailable();
     }

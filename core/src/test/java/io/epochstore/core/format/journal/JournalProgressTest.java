@@ -19,7 +19,7 @@ class JournalProgressTest {
             var store = new ContainerStore(new InMemoryObjectStore(), new UUID(1, 2), 0);
             var version = new JournalState(0, 1, offset, List.of(), List.of(), 0, List.of(), List.of());
 
-            JournalProgress.createMarkers(store, environment.scheduler(), version);
+            environment.scheduler().await(JournalProgress.createMarkers(store, environment.scheduler(), version));
 
             for (long endOffset = JournalState.FIRST_SLOT; endOffset < offset - 1; endOffset++) {
                 assertThat(JournalProgress.findRequiredEnd(store, environment.scheduler(), version, endOffset))

@@ -23,7 +23,9 @@ import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.simulator.SimulatedObjectStore;
 import io.epochstore.simulator.Simulation;
+import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.TrackingAllocator;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -174,6 +176,34 @@ class JournalTest {
             assertThatThrownBy(() -> environment.scheduler().await(writer.submit(List.of())))
                     .isInstanceOf(FencedException.class);
             assertThat(writer.getState()).isEqualTo(state);
+        });
+    }
+
+    @Test
+    void recordIsWrittenBesideItsMarkerAndCommitsAfterIt() {
+        var simulation = new Simulation(1);
+        var objects = new SimulatedObjectStore(simulation);
+        simulation.run(environment -> {
+            var store =
+                    new ContainerStore(objects.connect("owner", environment, new TrackingAllocator()), CLUSTER_ID, 0);
+            var writer = new JournalWriter(store, environment, INITIAL);
+            while (writer.getState().offset() < JournalProgress.INTERVAL - 1) {
+                environment.scheduler().await(writer.submit(List.of()));
+            }
+            var markerRelease = new CompletableFuture<Void>();
+            objects.setFaultInjector(
+                    request -> request.key().equals(INITIAL.getProgressKey(1).format())
+                            ? new StoreFault.Hold(markerRelease)
+                            : new StoreFault.None());
+
+            CompletableFuture<JournalState> result = writer.submit(List.of());
+            environment.scheduler().sleep(Duration.ofSeconds(1));
+
+            assertThat(objects.getBackingStore().getObjects())
+                    .containsKey(INITIAL.getJournalKey(JournalProgress.INTERVAL).format());
+            assertThat(result).isNotDone();
+            markerRelease.complete(null);
+            assertThat(environment.scheduler().await(result).offset()).isEqualTo(JournalProgress.INTERVAL);
         });
     }
 

@@ -58,6 +58,15 @@ class CommitScheduleTest {
     }
 
     @Test
+    void fastLogWritesHalfAsOftenWhileItsCommitsWaitForTheJournal() {
+        runNode(CommitPolicy.ADAPTIVE, node -> {
+            node.hasFastReads = true;
+
+            assertThat(node.measurePeriodMillis(8, 5900, 110)).isCloseTo(40, withinPercentage(3));
+        });
+    }
+
+    @Test
     void containersShareTicks() {
         runNode(CommitPolicy.ADAPTIVE, node -> {
             node.measurePeriodMillis(30, 1000, 70);

@@ -5,8 +5,7 @@ import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.Receipt;
 import io.epochstore.runtime.Futures;
-import io.epochstore.server.listener.AccessInterceptor;
-import io.epochstore.server.listener.CallControl;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
@@ -23,12 +22,11 @@ final class AppendCall implements StreamObserver<ReceivedAppends> {
     private final ResponseStream<AppendResponse> responses;
     private final AppendStream stream;
 
-    AppendCall(AppendMethod method, StreamObserver<AppendResponse> observer) {
+    AppendCall(CallContext call, AppendMethod method, StreamObserver<AppendResponse> observer) {
         this.allocator = method.allocator();
         this.resumeExecutor = method.flushExecutor();
-        this.responses = new ResponseStream<>(observer, Calls.CONTROL_BUFFER_BYTES);
-        this.stream = new AppendStream(
-                method, AccessInterceptor.getCallAccess(), CallControl.getCurrent(), this::sendResponse);
+        this.responses = new ResponseStream<>(call, observer, Calls.CONTROL_BUFFER_BYTES);
+        this.stream = new AppendStream(method, call.access(), call.control(), this::sendResponse);
         responses.addTerminationListener(stream::close);
         responses.enableManualFlowControl();
         responses.requestNext();

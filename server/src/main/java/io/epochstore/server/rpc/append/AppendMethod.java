@@ -5,6 +5,7 @@ import io.epochstore.protocol.v1.AppendResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.server.listener.FrameMethod;
 import io.epochstore.server.memory.AppendCredits;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
@@ -31,7 +32,8 @@ public record AppendMethod(
         return ServerMethodDefinition.create(
                 generated.toBuilder(ReceivedAppends.MARSHALLER, generated.getResponseMarshaller())
                         .build(),
-                ServerCalls.asyncBidiStreamingCall(responses -> new AppendCall(this, responses)));
+                ServerCalls.asyncBidiStreamingCall(
+                        responses -> new AppendCall(CallContext.capture(), this, responses)));
     }
 
     public FrameMethod createFrameMethod() {

@@ -13,8 +13,8 @@ import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.OpenWriterReply;
 import io.epochstore.protocol.v1.OpenWriterRequest;
 import io.epochstore.protocol.v1.OpenWriterResponse;
-import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.memory.CallMemory;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.Calls;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.stub.StreamObserver;
@@ -33,6 +33,7 @@ public final class OpenWriterCall {
     /** Covers an item and its reply with an error message. By default, one tenant can hold about 135,000. */
     private static final int REPLY_BYTES = 464;
 
+    private final CallContext context;
     private final RequestRouter router;
     private final int itemCount;
     private final Consumer<Collection<OpenWriterReply>> onComplete;
@@ -40,14 +41,22 @@ public final class OpenWriterCall {
     /** By item index. Guarded by this. */
     private final Map<Integer, OpenWriterReply> replies = new TreeMap<>();
 
-    private OpenWriterCall(RequestRouter router, int itemCount, Consumer<Collection<OpenWriterReply>> onComplete) {
+    private OpenWriterCall(
+            CallContext context,
+            RequestRouter router,
+            int itemCount,
+            Consumer<Collection<OpenWriterReply>> onComplete) {
+        this.context = context;
         this.router = router;
         this.itemCount = itemCount;
         this.onComplete = onComplete;
     }
 
     public static void startCall(
-            RequestRouter router, OpenWriterRequest request, StreamObserver<OpenWriterResponse> responses) {
+            CallContext context,
+            RequestRouter router,
+            OpenWriterRequest request,
+            StreamObserver<OpenWriterResponse> responses) {
 
         int itemCount = request.getWritersCount();
         Map<Integer, List<Integer>> indexesByContainer = IntStream.range(0, itemCount)
@@ -56,10 +65,10 @@ public final class OpenWriterCall {
                         index -> getContainerOfSegment(request.getWriters(index).getSegmentId())));
         // A container charges an item only until it has replied, but the call keeps that reply for its slowest
         // container.
-        CallMemory memory = CallControl.getCurrent().getMemory();
+        CallMemory memory = context.getMemory();
         int chargeBytes = indexesByContainer.size() > 1 ? itemCount * REPLY_BYTES : 0;
         boolean admitted = chargeBytes == 0 || memory.tryChargeWork(chargeBytes);
-        var call = new OpenWriterCall(router, itemCount, replies -> {
+        var call = new OpenWriterCall(context, router, itemCount, replies -> {
             memory.releaseWork(admitted ? chargeBytes : 0);
             completeCall(
                     responses,
@@ -90,6 +99,7 @@ public final class OpenWriterCall {
                         item.getMinLastSequence()))
                 .toList();
         router.dispatchRequest(
+                context,
                 containerId,
                 container -> container.openWritersConditionally(openings, request.getOpenToken()),
                 outcomes -> addReplies(itemIndexes, position -> toReply(containerId, outcomes.get(position))),

@@ -31,7 +31,7 @@ public final class CallReceipts {
     }
 
     /** Valid only in a service method. Returns empty if the client uses no receipts. */
-    public static Optional<CallReceipts> getCurrent() {
+    static Optional<CallReceipts> getCurrent() {
         return Optional.ofNullable(KEY.get());
     }
 

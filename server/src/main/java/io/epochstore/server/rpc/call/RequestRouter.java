@@ -9,12 +9,10 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.host.RoutingTable;
-import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.metrics.NodeMetrics;
-import io.grpc.Context;
+import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -34,9 +32,9 @@ public final class RequestRouter {
         this.routingTable = routingTable;
     }
 
-    /** Returns a router that is restricted to the names that the current call may access. */
-    public RequestRouter restrictToCaller() {
-        return restrictToScope(AccessInterceptor.getCallScope());
+    /** Returns a router that is restricted to the names that {@code call} may access. */
+    public RequestRouter restrictToCaller(CallContext call) {
+        return restrictToScope(call.access().scope());
     }
 
     public RequestRouter restrictToScope(NameScope callerScope) {
@@ -52,32 +50,49 @@ public final class RequestRouter {
         return host.getContainer(containerId).withScope(scope);
     }
 
-    /** Runs {@code operation} on a container, and calls exactly one callback, on any thread. Valid only in a service method. */
+    /** Runs {@code operation} on a container, and calls exactly one callback, on any thread. */
     public <T> void dispatchRequest(
+            CallContext call,
             int containerId,
             Function<Container, CompletableFuture<T>> operation,
             Consumer<T> onSuccess,
             Consumer<ErrorDetail> onError) {
         CompletableFuture<T> result;
         try {
-            result = startAfterReceipts(containerId, operation);
+            result = startAfterReceipts(call, containerId, operation);
         } catch (RuntimeException failure) {
             result = CompletableFuture.failedFuture(failure);
         }
-        CallControl control = CallControl.getCurrent();
+        CallControl control = call.control();
         Futures.addCallback(
                 result,
                 value -> control.runOrAbort(() -> onSuccess.accept(value)),
                 failure -> control.runOrAbort(() -> onError.accept(toError(containerId, failure))));
     }
 
+    /** Runs {@code operation} with the caller's scope, and sends the response for its result or its error. */
+    public <T, R> void serveUnaryCall(
+            CallContext call,
+            int containerId,
+            Function<Container, CompletableFuture<T>> operation,
+            Function<T, R> toResponse,
+            Function<ErrorDetail, R> toErrorResponse,
+            StreamObserver<R> responses) {
+        restrictToCaller(call)
+                .dispatchRequest(
+                        call,
+                        containerId,
+                        operation,
+                        result -> Calls.completeCall(responses, toResponse.apply(result)),
+                        error -> Calls.completeCall(responses, toErrorResponse.apply(error)));
+    }
+
     private <T> CompletableFuture<T> startAfterReceipts(
-            int containerId, Function<Container, CompletableFuture<T>> operation) {
+            CallContext call, int containerId, Function<Container, CompletableFuture<T>> operation) {
         Container container = getContainer(containerId);
-        Executor inCallContext = Context.current().fixedContextExecutor(Runnable::run);
-        return CallReceipts.getCurrent()
-                .map(receipts -> receipts.verifyAgainst(containerId, container)
-                        .thenComposeAsync(_ -> operation.apply(container), inCallContext))
+        return call.receipts()
+                .map(receipts ->
+                        receipts.verifyAgainst(containerId, container).thenCompose(_ -> operation.apply(container)))
                 .orElseGet(() -> operation.apply(container));
     }
 

@@ -13,7 +13,7 @@ public final class ResponseStream<T> {
     public static final int READY_WHEN_EMPTY = 1;
 
     private final ServerCallStreamObserver<T> observer;
-    private final CallControl control = CallControl.getCurrent();
+    private final CallControl control;
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private final CompletableFuture<Boolean> streamClosure = new CompletableFuture<>();
 
@@ -22,7 +22,8 @@ public final class ResponseStream<T> {
     private boolean finished;
 
     /** Creates a stream that is ready while fewer than {@code maxBufferedBytes} await transmission. */
-    public ResponseStream(StreamObserver<T> responseObserver, int maxBufferedBytes) {
+    public ResponseStream(CallContext call, StreamObserver<T> responseObserver, int maxBufferedBytes) {
+        this.control = call.control();
         this.observer = (ServerCallStreamObserver<T>) responseObserver;
         observer.setOnReadyThreshold(maxBufferedBytes);
         observer.setOnReadyHandler(() -> signalReadiness(true));

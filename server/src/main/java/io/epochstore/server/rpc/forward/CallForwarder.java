@@ -8,6 +8,8 @@ import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.listener.AccessInterceptor;
 import io.epochstore.server.listener.ServiceDefinitions;
+import io.epochstore.server.rpc.call.CallContext;
+import io.epochstore.server.security.Delegation;
 import io.grpc.BindableService;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -54,7 +56,8 @@ public final class CallForwarder {
         if (targetId == null || targetId.equals(nodeId) || !Routing.isServedByOwner(call.getMethodDescriptor())) {
             return local.startCall(call, headers);
         }
-        if (AccessInterceptor.getCallAccess().forwarded()) {
+        CallContext context = CallContext.capture();
+        if (context.access().forwarded()) {
             return refuseCall(call, "a call that was forwarded to node " + targetId + " reached node " + nodeId);
         }
         Optional<Member> target = findMember(targetId);
@@ -66,8 +69,12 @@ public final class CallForwarder {
         relayHeaders.put(CallHeaders.CLUSTER_ID, clusterId);
         relayHeaders.put(Routing.FORWARD_TO_HEADER, targetId);
         Receipts.copyHeader(headers, relayHeaders);
-        AccessInterceptor.addDelegation(relayHeaders);
-        return RelayedCall.startCall(call, channels.acquireChannel(target.get().getPeerAddress()), relayHeaders);
+        relayHeaders.put(
+                CallHeaders.AUTHORIZATION,
+                Delegation.formatHeader(
+                        context.access().principal(), context.access().scope()));
+        return RelayedCall.startCall(
+                context.control(), call, channels.acquireChannel(target.get().getPeerAddress()), relayHeaders);
     }
 
     /** Of the processes with one id, returns the live one, or else the one that was admitted last. */

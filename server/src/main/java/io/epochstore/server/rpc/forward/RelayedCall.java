@@ -41,16 +41,20 @@ final class RelayedCall extends ServerCall.Listener<InputStream> {
     private final ClientCall<byte[], byte[]> owner;
     private final RelayChannels.SharedChannel channel;
     private final MethodDescriptor<byte[], byte[]> method;
-    private final CallControl control = CallControl.getCurrent();
-    private final Account unsentRequests = control.getMemory().openRequestAccount();
-    private final Account unreadResponses = control.getMemory().openResponseAccount();
+    private final CallControl control;
+    private final Account unsentRequests;
+    private final Account unreadResponses;
     private final AtomicBoolean awaitsOwner = new AtomicBoolean();
     private final AtomicBoolean awaitsClient = new AtomicBoolean();
 
     /** Confined to the client's callbacks. */
     private boolean requestDropped;
 
-    private RelayedCall(ServerCall<InputStream, InputStream> client, RelayChannels.SharedChannel channel) {
+    private RelayedCall(
+            CallControl control, ServerCall<InputStream, InputStream> client, RelayChannels.SharedChannel channel) {
+        this.control = control;
+        this.unsentRequests = control.getMemory().openRequestAccount();
+        this.unreadResponses = control.getMemory().openResponseAccount();
         this.client = client;
         this.channel = channel;
         var marshaller = new ByteArrayMarshaller();
@@ -66,14 +70,17 @@ final class RelayedCall extends ServerCall.Listener<InputStream> {
 
     /** Starts the call to the owner, and releases {@code channel} when that has ended. */
     static ServerCall.Listener<InputStream> startCall(
-            ServerCall<InputStream, InputStream> client, RelayChannels.SharedChannel channel, Metadata headers) {
-        CallMemory memory = CallControl.getCurrent().getMemory();
+            CallControl control,
+            ServerCall<InputStream, InputStream> client,
+            RelayChannels.SharedChannel channel,
+            Metadata headers) {
+        CallMemory memory = control.getMemory();
         if (!memory.tryChargeState(OWNER_CALL_BYTES)) {
             channel.release(/* connectionFailure= */ false);
             return AccessInterceptor.refuseCall(
                     client, Status.RESOURCE_EXHAUSTED.withDescription(memory.describeRefusal()));
         }
-        var call = new RelayedCall(client, channel);
+        var call = new RelayedCall(control, client, channel);
         // gRPC reports no readiness for a call with a single request.
         boolean singleRequest = call.method.getType().clientSendsOneMessage();
         call.awaitsOwner.set(!singleRequest);

@@ -10,10 +10,9 @@ import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
-import io.epochstore.server.listener.AccessInterceptor;
-import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.CallReceipts;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.call.ResponseStream;
@@ -45,11 +44,10 @@ final class RangeReadCall {
 
     private final RequestRouter router;
     private final Scheduler scheduler;
-    private final CallMemory memory = CallControl.getCurrent().getMemory();
-    private final EvictingBudget.Account sendAccount = memory.openDeliveryAccount();
-    private final Optional<CallReceipts> receipts = CallReceipts.getCurrent();
-    private final int maxResponseBytes =
-            AccessInterceptor.getCallAccess().forwarded() ? FORWARDED_RESPONSE_BYTES : RESPONSE_BYTES;
+    private final CallMemory memory;
+    private final EvictingBudget.Account sendAccount;
+    private final Optional<CallReceipts> receipts;
+    private final int maxResponseBytes;
     private final ReadRequest request;
     private final int containerId;
     private final ResponseStream<PayloadResponse> responses;
@@ -59,14 +57,22 @@ final class RangeReadCall {
     private boolean charged;
 
     RangeReadCall(
-            RequestRouter router, Scheduler scheduler, ReadRequest request, StreamObserver<PayloadResponse> observer) {
+            CallContext call,
+            RequestRouter router,
+            Scheduler scheduler,
+            ReadRequest request,
+            StreamObserver<PayloadResponse> observer) {
 
-        this.router = router;
+        this.router = router.restrictToCaller(call);
+        this.memory = call.getMemory();
+        this.sendAccount = memory.openDeliveryAccount();
+        this.receipts = call.receipts();
+        this.maxResponseBytes = call.access().forwarded() ? FORWARDED_RESPONSE_BYTES : RESPONSE_BYTES;
         this.scheduler = scheduler;
 
         this.request = request;
         this.containerId = getContainerOfSegment(request.getSegmentId());
-        this.responses = new ResponseStream<>(observer, ResponseStream.READY_WHEN_EMPTY);
+        this.responses = new ResponseStream<>(call, observer, ResponseStream.READY_WHEN_EMPTY);
         this.nextOffset = request.getOffset();
     }
 

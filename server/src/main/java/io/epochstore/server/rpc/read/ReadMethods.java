@@ -6,6 +6,7 @@ import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.listener.FrameMethod;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
@@ -38,11 +39,11 @@ public final class ReadMethods {
     public List<ServerMethodDefinition<?, ?>> createDefinitions() {
 
         ServerCalls.ServerStreamingMethod<ReadRequest, PayloadResponse> read = (request, responses) ->
-                new RangeReadCall(router.restrictToCaller(), scheduler, request, responses).start();
+                new RangeReadCall(CallContext.capture(), router, scheduler, request, responses).start();
         ServerCalls.BidiStreamingMethod<SubscribeRequest, PayloadResponse> subscribe = responses ->
-                new SubscribeCall(router.restrictToCaller(), limiter, scheduler.newSerialExecutor(), responses);
+                new SubscribeCall(CallContext.capture(), router, limiter, scheduler.newSerialExecutor(), responses);
         ServerCalls.BidiStreamingMethod<PrefixRequest, PayloadResponse> subscribePrefix =
-                responses -> new SubscribePrefixCall(router.restrictToCaller(), responses);
+                responses -> new SubscribePrefixCall(CallContext.capture(), router, responses);
         return List.of(
                 ServerMethodDefinition.create(
                         replaceResponseMarshaller(SegmentServiceGrpc.getSubscribePrefixMethod()),

@@ -4,9 +4,9 @@ import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.protocol.v1.SubscriptionStart;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.SerialExecutor;
-import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
@@ -21,15 +21,17 @@ final class SubscribeCall implements StreamObserver<SubscribeRequest> {
     private CompletableFuture<Void> lastRequest = CompletableFuture.allOf();
 
     SubscribeCall(
+            CallContext call,
             RequestRouter router,
             SubscribeLimiter limiter,
             SerialExecutor retryExecutor,
             StreamObserver<PayloadResponse> observer) {
         this.limiter = limiter;
-        CallMemory memory = CallControl.getCurrent().getMemory();
+        CallMemory memory = call.getMemory();
         EvictingBudget.Account sendAccount = memory.openDeliveryAccount();
-        responses = new ResponseStream<>(observer, ResponseStream.READY_WHEN_EMPTY);
-        stream = new SubscriptionStream(router, retryExecutor, memory, sendAccount, new EventBatcher(responses));
+        responses = new ResponseStream<>(call, observer, ResponseStream.READY_WHEN_EMPTY);
+        stream = new SubscriptionStream(
+                router.restrictToCaller(call), retryExecutor, memory, sendAccount, new EventBatcher(responses));
         responses.addTerminationListener(stream::close);
         responses.addCloseListener(sendAccount::close);
         responses.enableManualFlowControl();

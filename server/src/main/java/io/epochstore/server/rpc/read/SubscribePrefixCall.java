@@ -16,9 +16,9 @@ import io.epochstore.protocol.v1.PrefixResponse;
 import io.epochstore.protocol.v1.PrefixSubscriptionStart;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.RequestException;
-import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;
+import io.epochstore.server.rpc.call.CallContext;
 import io.epochstore.server.rpc.call.CallReceipts;
 import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.call.ResponseStream;
@@ -39,10 +39,10 @@ final class SubscribePrefixCall implements StreamObserver<PrefixRequest> {
     private static final int WORK_BYTES = 8 << 10;
 
     private final RequestRouter router;
-    private final CallMemory memory = CallControl.getCurrent().getMemory();
-    private final EvictingBudget.Account stateAccount = memory.openStateAccount();
-    private final EvictingBudget.Account sendAccount = memory.openDeliveryAccount();
-    private final Optional<CallReceipts> receipts = CallReceipts.getCurrent();
+    private final CallMemory memory;
+    private final EvictingBudget.Account stateAccount;
+    private final EvictingBudget.Account sendAccount;
+    private final Optional<CallReceipts> receipts;
     private final ResponseStream<PayloadResponse> responses;
 
     /** Null after the start. Confined to the callbacks for requests. */
@@ -69,9 +69,13 @@ final class SubscribePrefixCall implements StreamObserver<PrefixRequest> {
         long sizeBytes;
     }
 
-    SubscribePrefixCall(RequestRouter router, StreamObserver<PayloadResponse> observer) {
-        this.router = router;
-        responses = new ResponseStream<>(observer, ResponseStream.READY_WHEN_EMPTY);
+    SubscribePrefixCall(CallContext call, RequestRouter router, StreamObserver<PayloadResponse> observer) {
+        this.router = router.restrictToCaller(call);
+        this.memory = call.getMemory();
+        this.stateAccount = memory.openStateAccount();
+        this.sendAccount = memory.openDeliveryAccount();
+        this.receipts = call.receipts();
+        responses = new ResponseStream<>(call, observer, ResponseStream.READY_WHEN_EMPTY);
         responses.addTerminationListener(stateAccount::close);
         responses.addCloseListener(sendAccount::close);
     }

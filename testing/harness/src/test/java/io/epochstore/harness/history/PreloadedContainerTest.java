@@ -96,7 +96,13 @@ class PreloadedContainerTest {
         for (HistorySegment segment : history.getSegments()) {
             assertThat(container.getSegmentInfo(segment.name()).join())
                     .isEqualTo(new SegmentInfo(
-                            segment.id(), segment.name(), 0, segment.length(), false, RetentionPolicy.KEEP_ALL));
+                            segment.id(),
+                            segment.name(),
+                            0,
+                            segment.length(),
+                            false,
+                            RetentionPolicy.KEEP_ALL,
+                            /* retentionVersion= */ 1));
             int length = 200_000;
             long lastOffset = segment.length() - length;
             for (long offset : new long[] {0, History.CHUNK_BYTES - 1000, random.nextLong(lastOffset), lastOffset}) {

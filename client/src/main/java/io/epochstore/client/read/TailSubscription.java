@@ -1,0 +1,176 @@
+package io.epochstore.client.read;
+
+import com.google.common.math.LongMath;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.ByteString;
+import io.epochstore.client.loop.CallbackFuture;
+import io.epochstore.client.route.Destination;
+import io.epochstore.client.route.RoutedOperation;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.SubscriptionEvent;
+import io.epochstore.protocol.v1.SubscriptionStart;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One subscription. Each attempt resumes after the last byte received; there is no timeout. */
+public final class TailSubscription extends RoutedOperation {
+    private final SubscriptionStreams streams;
+    private final long segmentId;
+    private final Listener listener;
+    private final Executor listenerExecutor;
+    private final boolean onCallbackThread;
+    private final CompletableFuture<Long> completion = new CompletableFuture<>();
+    private long receivedOffset;
+    private long subscriptionId;
+    private SubscriptionStreams.@Nullable NodeStream stream;
+    private volatile boolean closed;
+
+    /** The application's copy of {@link #completion}, replaced if the application completes it. Guarded by this. */
+    private @Nullable CompletableFuture<Long> publishedCompletion;
+
+    // Written only by tasks of listenerExecutor.
+    private volatile long deliveredOffset;
+    private volatile long windowStartOffset;
+
+    /** Creates a subscription whose listener runs on {@code executor}, or on the callback thread if that is null. */
+    public TailSubscription(
+            SubscriptionStreams streams,
+            Destination destination,
+            long segmentId,
+            long offset,
+            Listener listener,
+            @Nullable Executor executor) {
+        super(streams.getDispatcher(), destination);
+        this.streams = streams;
+        this.segmentId = segmentId;
+        this.listener = listener;
+        this.onCallbackThread = executor == null;
+        this.listenerExecutor = executor == null
+                ? loop.getCallbacks()::executeInBackground
+                : MoreExecutors.newSequentialExecutor(executor);
+        this.receivedOffset = offset;
+        this.deliveredOffset = offset;
+        this.windowStartOffset = offset;
+    }
+
+    public synchronized CompletableFuture<Long> getCompletion() {
+        if (publishedCompletion == null || publishedCompletion.isDone()) {
+            CompletableFuture<Long> published =
+                    onCallbackThread ? new CallbackFuture<>(loop.getCallbacks()) : new CompletableFuture<>();
+            var unused = completion.handle((offset, failure) ->
+                    failure == null ? published.complete(offset) : published.completeExceptionally(failure));
+            publishedCompletion = published;
+        }
+        return publishedCompletion;
+    }
+
+    public void close() {
+        closed = true;
+        loop.executeInBackground(this::complete);
+    }
+
+    @Override
+    protected void startAttempt(String address) {
+        stream = streams.getStream(address);
+        subscriptionId = stream.subscribe(
+                this,
+                SubscriptionStart.newBuilder()
+                        .setSegmentId(segmentId)
+                        .setOffset(receivedOffset)
+                        .setLimitOffset(getLimitOffset()));
+    }
+
+    @Override
+    protected void cancelAttempt() {
+        if (stream != null) {
+            stream.unsubscribe(subscriptionId);
+            stream = null;
+        }
+    }
+
+    @Override
+    protected void onFailure(RuntimeException failure) {
+        // The failure has overtaken the background task of close().
+        if (closed) {
+            complete();
+            return;
+        }
+        streams.removeSubscription(this);
+        dispatchTask(() -> completion.completeExceptionally(failure));
+    }
+
+    void onEvent(SubscriptionEvent event, ByteString data) {
+        if (event.hasError()) {
+            handleAttemptError(event.getError());
+            return;
+        }
+        if (!data.isEmpty()) {
+            if (event.getOffset() != receivedOffset) {
+                fail(exceptions.createRefusal(
+                        ErrorReason.INTERNAL,
+                        "subscription to segment %s expected offset %s, but received %s"
+                                .formatted(segmentId, receivedOffset, event.getOffset())));
+                return;
+            }
+            recordProgress();
+            receivedOffset += data.size();
+            dispatchTask(() -> deliverData(event.getOffset(), data));
+        }
+        if (event.getEndOfSegment()) {
+            complete();
+        }
+    }
+
+    private void complete() {
+        finish();
+        streams.removeSubscription(this);
+        dispatchTask(() -> completion.complete(deliveredOffset));
+    }
+
+    private void dispatchTask(Runnable task) {
+        try {
+            listenerExecutor.execute(task);
+        } catch (Throwable rejection) {
+            closed = true;
+            finish();
+            streams.removeSubscription(this);
+            loop.getCallbacks().queueCallback(() -> completion.completeExceptionally(rejection));
+        }
+    }
+
+    private void deliverData(long offset, ByteString data) {
+        if (closed) {
+            return;
+        }
+        try {
+            listener.onData(offset, data);
+        } catch (Throwable failure) {
+            // Other JVM languages throw checked exceptions without declaring them.
+            completion.completeExceptionally(failure);
+            close();
+            return;
+        }
+        deliveredOffset = offset + data.size();
+        if (deliveredOffset - windowStartOffset >= streams.getWindowBytes() / 2) {
+            windowStartOffset = deliveredOffset;
+            loop.execute(this::raiseLimit);
+        }
+    }
+
+    private void raiseLimit() {
+        if (stream != null) {
+            stream.raiseLimit(subscriptionId, getLimitOffset());
+        }
+    }
+
+    private long getLimitOffset() {
+        return LongMath.saturatedAdd(windowStartOffset, streams.getWindowBytes());
+    }
+
+    /** Receives the segment's bytes in order. */
+    @FunctionalInterface
+    public interface Listener {
+        void onData(long offset, ByteString data);
+    }
+}

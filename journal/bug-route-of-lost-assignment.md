@@ -1,10 +1,0 @@
-# A route from an assignment that ZooKeeper lost hides the real owner
-
-- **Found by** seed 387 of the cluster simulation, after the [probes](active-probes.md) had changed every seed's schedule.
-- **Symptom.** A client's calls to one container never ended, although its owner served.
-- **Cause.** ZooKeeper lost its data. A node with an old copy of the assignment restored that, failed a container over to itself at epoch 4, and published the
-  route. A node with a newer copy then restored that one, in which the owner served epoch 3. Clients keep the route with the highest epoch.
-  The report `STOPPED` covered only an epoch that the node had already claimed.
-- **Fix.** Every node that sees an epoch fall in the assignment reports the higher one as `STOPPED`, so the owner reopens above it.
-  Not covered: all such nodes stop before they report.
-- **Test.** `DiscardedRoutesTest`. The seed passed with this fix alone.

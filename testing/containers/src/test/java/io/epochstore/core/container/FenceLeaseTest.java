@@ -1,0 +1,205 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.bucket.SimulatedBuckets;
+import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.witness.SimulatedWitness;
+import io.epochstore.simulator.SimulatedProcess;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A second call of {@link TestCluster#useWitness} gives a contender another witness, so that its revocation has no effect. */
+class FenceLeaseTest {
+    private static final int APPEND_COUNT = 40;
+
+    /** What hides a takeover from a suspended owner, besides its monotonic clock and the loss of the seals. */
+    enum SuspensionFault {
+        OTHER_WITNESS,
+        STOPPED_WALL_CLOCK,
+        STOPPED_WALL_CLOCK_AND_EMPTIED_WITNESS,
+        STOPPED_WALL_CLOCK_AND_UNAVAILABLE_WITNESS
+    }
+
+    private static boolean isFenceRead(StoreRequest request) {
+        return request.operation() == StoreRequest.Operation.READ
+                && request.key().contains("/E1/fence/");
+    }
+
+    /** Returns how long sequential appends take on average, each of which has its own slot. */
+    private static Duration measureAppends(TestCluster cluster, Container owner, Writer writer, long firstSequence) {
+        Duration total = Duration.ZERO;
+        for (int index = 0; index < APPEND_COUNT; index++) {
+            cluster.sleepMillis(100);
+            Duration start = cluster.simulation.getElapsedTime();
+            cluster.append(owner, writer.newAppend(firstSequence + index, "x"));
+            total = total.plus(cluster.simulation.getElapsedTime().minus(start));
+        }
+        return total.dividedBy(APPEND_COUNT);
+    }
+
+    @Test
+    void commitTakesOneRoundTripWithTheWitnessAndTwoWithoutIt() {
+        runScenario(cluster -> {
+            cluster.store.setLatencyModel(_ -> Duration.ofMillis(40));
+            SimulatedWitness witness = cluster.useWitness();
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            var readCount = new AtomicInteger();
+            cluster.store.addObserver(request -> readCount.addAndGet(isFenceRead(request) ? 1 : 0));
+
+            assertThat(measureAppends(cluster, owner, writer, 1)).isLessThan(Duration.ofMillis(70));
+            assertThat(readCount.get()).isLessThan(APPEND_COUNT + 10);
+
+            witness.setCondition(SimulatedWitness.Condition.REFUSING);
+            readCount.set(0);
+            assertThat(measureAppends(cluster, owner, writer, 1 + APPEND_COUNT))
+                    .isBetween(Duration.ofMillis(80), Duration.ofMillis(90));
+            assertThat(readCount.get()).isBetween(2 * APPEND_COUNT, 2 * APPEND_COUNT + 15);
+        });
+    }
+
+    /** Appends every 10 ms until 1 s after {@code operation}, and returns the acknowledged appends. */
+    private static List<CompletableFuture<Long>> appendDuring(
+            TestCluster cluster, Container owner, Writer writer, CompletableFuture<?> operation) {
+        List<CompletableFuture<Long>> appends = new ArrayList<>();
+        for (int remainingCount = 100; remainingCount > 0; remainingCount -= operation.isDone() ? 1 : 0) {
+            appends.add(cluster.startAppend(owner, writer.newAppend(appends.size() + 1, "x")));
+            cluster.sleepMillis(10);
+        }
+        cluster.sleepMillis(2000);
+        return appends.stream()
+                .filter(append -> append.state() == Future.State.SUCCESS)
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void takeoverKeepsTheCommitsOfALeaseAlthoughEveryLogCreateOverwrites(int logBucketCount) {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, logBucketCount);
+            if (logBucketCount > 0) {
+                // Log buckets have the short lease, which covers no commit at the latency of S3 Standard.
+                cluster.store.setLatencyModel(_ -> Duration.ofMillis(5));
+            }
+            cluster.useWitness();
+            Container owner = cluster.openContainer("owner");
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.useWitness();
+            CompletableFuture<Void> fenceRelease = cluster.holdCreates("next", "/fence/");
+            Container next = cluster.createContainer("next", TestCluster.CONTAINER_ID);
+            CompletableFuture<?> opened = next.open(TakeoverHint.NONE);
+            cluster.sleepMillis(1000);
+            // A new lease starts just before the fence.
+            cluster.createSegment(owner, "b");
+            fenceRelease.complete(null);
+            // The owner's probes find no fence while their responses are late, so its last lease runs in full.
+            cluster.store.setFaultInjector(request -> {
+                if (isFenceRead(request) && !cluster.findKeys("/E1/fence/").isEmpty()) {
+                    return new StoreFault.Delay(Duration.ofSeconds(2));
+                }
+                return request.key().contains("/log/") ? new StoreFault.OverwriteObject() : new StoreFault.None();
+            });
+
+            int acknowledgedCount = appendDuring(cluster, owner, writer, opened).size();
+
+            assertThat(acknowledgedCount).isPositive();
+            assertThat(cluster.readAll(next, writer)).startsWith("x".repeat(acknowledgedCount));
+        });
+    }
+
+    @Test
+    void repairWaitsForTheLeaseBeforeItEndsTheHistory() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            cluster.useWitness();
+            cluster.openContainer("owner");
+            List<Duration> times = new ArrayList<>();
+            cluster.store.addObserver(request -> {
+                if (request.operation() == StoreRequest.Operation.CREATE
+                        && request.key().matches(".*/(E1/fence/O1|epoch/E2).*")) {
+                    times.add(cluster.simulation.getElapsedTime());
+                }
+            });
+
+            cluster.interruptRepair(buckets);
+
+            assertThat(times).hasSize(2);
+            assertThat(times.getLast().minus(times.getFirst())).isGreaterThan(Duration.ofMillis(550));
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void suspendedOwnerAcknowledgesNothingAfterTheLossOfItsSeals(SuspensionFault fault) {
+        runScenario(cluster -> {
+            SimulatedWitness witness = cluster.useWitness();
+            SimulatedProcess node = cluster.simulation.startProcess("zombie");
+            Container zombie = cluster.openContainer(node);
+            Writer writer = cluster.createSegment(zombie, "a");
+            cluster.sleepMillis(2000);
+            cluster.append(zombie, writer.newAppend(1, "x"));
+            node.suspend();
+            if (fault == SuspensionFault.OTHER_WITNESS) {
+                cluster.useWitness();
+            }
+            cluster.openContainer("next").close();
+            cluster.injectFault(request -> request.key().contains("/log/"), new StoreFault.OverwriteObject());
+            if (fault == SuspensionFault.STOPPED_WALL_CLOCK_AND_EMPTIED_WITNESS) {
+                witness.restoreSnapshotForFirstNode(Map.of());
+            } else if (fault == SuspensionFault.STOPPED_WALL_CLOCK_AND_UNAVAILABLE_WITNESS) {
+                witness.setCondition(SimulatedWitness.Condition.REFUSING);
+            }
+            node.resume();
+            if (fault == SuspensionFault.OTHER_WITNESS) {
+                node.setClockSkew(Duration.ZERO);
+            }
+
+            cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, cluster.startAppend(zombie, writer.newAppend(2, "y")));
+        });
+    }
+
+    @Test
+    void probeWhoseResponseFollowsATakeoverGrantsNoLease() {
+        runScenario(cluster -> {
+            cluster.useWitness();
+            Container zombie = cluster.openContainer("zombie");
+            Writer writer = cluster.createSegment(zombie, "a");
+            cluster.sleepMillis(2000);
+            var probeResponses = new CompletableFuture<Void>();
+            var putFault = new CompletableFuture<StoreFault>();
+            cluster.store.setFaultInjector(request -> {
+                if (isFenceRead(request)) {
+                    return new StoreFault.HoldResponse(probeResponses);
+                }
+                return request.clientName().equals("zombie") && request.key().contains("/log/")
+                        ? new StoreFault.Defer(putFault)
+                        : new StoreFault.None();
+            });
+            CompletableFuture<Long> append = cluster.startAppend(zombie, writer.newAppend(1, "x"));
+            cluster.useWitness();
+            cluster.openContainer("next").close();
+
+            probeResponses.complete(null);
+            cluster.sleepMillis(100);
+            putFault.complete(new StoreFault.OverwriteObject());
+
+            cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, append);
+        });
+    }
+}
