@@ -1,5 +1,6 @@
 package io.epochstore.core.bucket;
 
+import java.util.OptionalDouble;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.bucket.MonitoredBucket.Latency;
@@ -271,6 +272,7 @@ public final class MonitoredBuckets implements BucketDirectory {
     public boolean hasBetterAlternative(int bucket) {
         BucketStatus status = getStatus(bucket);
         return !isHealthy(bucket)
+                && !status.stallExplained()
                 && record.listActive(Role.CHUNK).stream()
                         .anyMatch(index -> isHealthy(index)
                                 && (status.isReachable()
@@ -329,7 +331,7 @@ public final class MonitoredBuckets implements BucketDirectory {
         for (int index : peers) {
             Entry entry = getEntry(index);
             BucketStatus previous = entry.monitor().getStatus();
-            suspectsBucket |= entry.monitor().compareToPeers(quartile);
+            suspectsBucket |= entry.monitor().compareToPeers(quartile, findPeerNanosPerByte(peers, index));
             BucketStatus status = entry.monitor().getStatus();
             if (!describeStatus(status).equals(describeStatus(previous))) {
                 LOG.warn("Bucket {} is {}", index, describeStatus(status));
@@ -340,6 +342,16 @@ public final class MonitoredBuckets implements BucketDirectory {
             }
         }
         return suspectsBucket;
+    }
+
+    /** Returns the median for the uploads to the {@code peers} other than {@code bucket}. */
+    private OptionalDouble findPeerNanosPerByte(List<Integer> peers, int bucket) {
+        double[] sorted = peers.stream()
+                .filter(index -> index != bucket)
+                .flatMapToDouble(index -> getEntry(index).monitor().findUploadNanosPerByte().stream())
+                .sorted()
+                .toArray();
+        return sorted.length == 0 ? OptionalDouble.empty() : OptionalDouble.of(sorted[sorted.length / 2]);
     }
 
     private static String describeStatus(BucketStatus status) {

@@ -12,7 +12,7 @@ final class RequestTracker {
     private static final int SAMPLE_COUNT = 7;
 
     /** The size whose transfer takes about as long as the fixed part of a request. */
-    private static final double BYTES_PER_BASE_LATENCY = 2e6;
+    static final double BYTES_PER_BASE_LATENCY = 2e6;
 
     private static final int FAILURE_MILLIS = 60_000;
 
@@ -26,6 +26,10 @@ final class RequestTracker {
 
     @GuardedBy("this")
     private final int[] samplesMillis = new int[SAMPLE_COUNT];
+
+    /** Like {@link #samplesMillis}, without the delays that the uploads of this process explain. */
+    @GuardedBy("this")
+    private final int[] unexplainedSamplesMillis = new int[SAMPLE_COUNT];
 
     @GuardedBy("this")
     private int latestIndex;
@@ -50,21 +54,23 @@ final class RequestTracker {
      *
      * @param stalledTicks for how long all requests have failed or stayed unanswered
      * @param failing whether the last request to end has failed
+     * @param unexplainedMedianMillis the median without the delays that the uploads of this process explain
      */
-    record Summary(long stalledTicks, long ticksSinceResponse, boolean failing, int medianMillis, int latestMillis) {
-        static final Summary INITIAL = new Summary(0, 0, false, 0, 0);
+    record Summary(long stalledTicks, long ticksSinceResponse, boolean failing, int medianMillis, int latestMillis, int unexplainedMedianMillis) {
+        static final Summary INITIAL = new Summary(0, 0, false, 0, 0, 0);
     }
 
     synchronized void recordStart() {
         inFlightCount++;
     }
 
-    synchronized void recordResponse(long elapsedNanos, long sizeBytes) {
+    /** The uploads of this process explain up to {@code explainedNanos} of {@code elapsedNanos}. */
+    synchronized void recordResponse(long elapsedNanos, double explainedNanos, long sizeBytes) {
         inFlightCount--;
         failing = false;
         stalledTicks = 0;
         ticksSinceResponse = 0;
-        addSample((int) Math.min(FAILURE_MILLIS, elapsedNanos / 1e6 / (1 + sizeBytes / BYTES_PER_BASE_LATENCY)));
+        addSample(scaleLatency(elapsedNanos, sizeBytes), scaleLatency(Math.max(0, elapsedNanos - explainedNanos), sizeBytes));
         longTermMedianMillis = Math.min(
                 MAX_LONG_TERM_MILLIS,
                 longTermMedianMillis
@@ -76,7 +82,7 @@ final class RequestTracker {
         inFlightCount--;
         if (failure instanceof ObjectStoreException) {
             failing = true;
-            addSample(FAILURE_MILLIS);
+            addSample(FAILURE_MILLIS, FAILURE_MILLIS);
         }
     }
 
@@ -92,12 +98,12 @@ final class RequestTracker {
         ticksSinceResponse++;
         stalledTicks = inFlightCount > 0 || failing ? stalledTicks + 1 : 0;
         return new Summary(
-                stalledTicks, ticksSinceResponse, failing, computeMedianMillis(), samplesMillis[latestIndex]);
+                stalledTicks, ticksSinceResponse, failing, computeMedian(samplesMillis), samplesMillis[latestIndex], computeMedian(unexplainedSamplesMillis));
     }
 
     /** Returns empty before enough requests have ended. */
     synchronized Optional<Duration> findMedianLatency() {
-        return recordedCount < SAMPLE_COUNT ? Optional.empty() : Optional.of(Duration.ofMillis(computeMedianMillis()));
+        return recordedCount < SAMPLE_COUNT ? Optional.empty() : Optional.of(Duration.ofMillis(computeMedian(samplesMillis)));
     }
 
     /** Like {@link #findMedianLatency}, but at most the median of about the last thousand responses, which a busy second does not raise. */
@@ -106,17 +112,21 @@ final class RequestTracker {
                 .map(median -> Duration.ofMillis(Math.min(median.toMillis(), (long) longTermMedianMillis)));
     }
 
-    @GuardedBy("this")
-    private int computeMedianMillis() {
-        int[] sorted = samplesMillis.clone();
+    private static int scaleLatency(double elapsedNanos, long sizeBytes) {
+        return (int) Math.min(FAILURE_MILLIS, elapsedNanos / 1e6 / (1 + sizeBytes / BYTES_PER_BASE_LATENCY));
+    }
+
+    private static int computeMedian(int[] samples) {
+        int[] sorted = samples.clone();
         Arrays.sort(sorted);
         return sorted[SAMPLE_COUNT / 2];
     }
 
     @GuardedBy("this")
-    private void addSample(int millis) {
+    private void addSample(int millis, int unexplainedMillis) {
         latestIndex = (latestIndex + 1) % SAMPLE_COUNT;
         samplesMillis[latestIndex] = millis;
+        unexplainedSamplesMillis[latestIndex] = unexplainedMillis;
         recordedCount++;
     }
 }

@@ -1,5 +1,7 @@
 package io.epochstore.core.container;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.runtime.Cancellable;
@@ -11,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
  * placement is outdated. Confined to the container's executor.
  */
 final class EpochRenewal {
+    private static final Logger LOG = LoggerFactory.getLogger(EpochRenewal.class);
     private static final Duration PLACEMENT_CHECK_INTERVAL = Duration.ofMillis(200);
+    private static final String FULL_JOURNAL = "its journal is full";
 
     /** The container's part of a renewal. */
     interface Listener {
@@ -22,6 +26,7 @@ final class EpochRenewal {
         void onJournalUnreachable(EpochOwner current);
     }
 
+    private final int containerId;
     private final NodeResources node;
     private final EpochOwner owner;
     private final TakeoverLoop takeovers;
@@ -31,7 +36,8 @@ final class EpochRenewal {
     private boolean started;
     private boolean closed;
 
-    EpochRenewal(NodeResources node, EpochOwner owner, TakeoverLoop takeovers, StepRunner steps, Listener listener) {
+    EpochRenewal(int containerId, NodeResources node, EpochOwner owner, TakeoverLoop takeovers, StepRunner steps, Listener listener) {
+        this.containerId = containerId;
         this.node = node;
         this.owner = owner;
         this.takeovers = takeovers;
@@ -40,7 +46,7 @@ final class EpochRenewal {
     }
 
     void startMonitoring() {
-        steps.continueAfter(owner.whenJournalFull(), _ -> prepareRenewal());
+        steps.continueAfter(owner.whenJournalFull(), _ -> prepareRenewal(FULL_JOURNAL));
         schedulePlacementCheck();
     }
 
@@ -67,23 +73,34 @@ final class EpochRenewal {
             schedulePlacementCheck();
             owner.checkpointIfLogUnreachable();
             if (node.buckets().isReachable(owner.getPlacement().journalBucket())) {
-                if (owner.whenJournalFull().isDone() || owner.getPlacement().isOutdated(node.buckets())) {
-                    prepareRenewal();
-                }
+                renewIfDue();
             } else if (node.buckets().getRecord().getBucketCount() > 1) {
                 listener.onJournalUnreachable(owner);
             }
         });
     }
 
+    private void renewIfDue() {
+        if (owner.whenJournalFull().isDone()) {
+            prepareRenewal(FULL_JOURNAL);
+        } else if (owner.getPlacement().isOutdated(node.buckets(), /* mayLeaveSlowBucket= */ false)) {
+            prepareRenewal("the list of buckets has changed");
+        } else if (!owner.hasInheritedLog()
+                && owner.getPlacement().isOutdated(node.buckets(), /* mayLeaveSlowBucket= */ true)) {
+            // A renewal abandons the running checkpoints, so epochs that each left a slow bucket would never publish one.
+            prepareRenewal("the bucket of its journal is slow");
+        }
+    }
+
     /** Without a prefetch, the log headers come from memory, up to a grant's size. */
-    private void prepareRenewal() {
+    private void prepareRenewal(String reason) {
         if (started || closed) {
             return;
         }
         started = true;
         EpochTransition transition = takeovers.getTransition();
         TakeoverHint position = owner.getPosition();
+        LOG.info("Container {} renews epoch {}, because {}", containerId, position.epoch(), reason);
         if (owner.getPlacement().logBuckets().stream().anyMatch(node.buckets()::isHealthy)) {
             var _ = transition.prefetchState(position);
         }

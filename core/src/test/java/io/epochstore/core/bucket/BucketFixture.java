@@ -55,6 +55,10 @@ final class BucketFixture {
         }
     }
 
+    Duration getElapsedTime() {
+        return simulation.getElapsedTime();
+    }
+
     SimulatedObjectStore getStore(String name) {
         return stores.computeIfAbsent(name, _ -> new SimulatedObjectStore(simulation));
     }

@@ -1,5 +1,8 @@
 package io.epochstore.core.bucket;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.google.common.collect.Comparators;
 import static io.epochstore.core.bucket.BucketFixture.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +30,8 @@ import org.junit.jupiter.api.Test;
 
 class MonitoredBucketsTest {
     private static final Duration SLOW_LATENCY = Duration.ofMillis(600);
+    private static final Duration FAST_LATENCY = Duration.ofMillis(30);
+    private static final int PACK_SIZE_BYTES = 24_000_000;
 
     @Test
     void slowBucketGetsNoChunksUntilItRecovers() {
@@ -58,6 +63,54 @@ class MonitoredBucketsTest {
                 startCreate(fixture, buckets, "key.b2");
                 assertThat(buckets.isHealthy(2)).isTrue();
             });
+        });
+    }
+
+    /** At 1 MB/s, the bucket also answers nothing for longer than it takes to become unreachable. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000_000, 6_000_000})
+    void ownPackMakesNoBucketWorseThanItsEqualPeers(int bytesPerSecond) {
+        runScenario(4, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.runTicks(buckets, 3);
+            Duration packDuration = Duration.ofSeconds(PACK_SIZE_BYTES / bytesPerSecond);
+
+            for (int bucket : List.of(1, 2, 3, 1)) {
+                Duration endTime = fixture.getElapsedTime().plus(packDuration);
+                fixture.getStore("format" + bucket)
+                        .setLatencyModel(request -> request.key().startsWith("pack")
+                                ? packDuration
+                                : Comparators.max(
+                                        FAST_LATENCY,
+                                        Comparators.min(
+                                                packDuration.dividedBy(4), endTime.minus(fixture.getElapsedTime()))));
+                startPack(fixture, buckets, bucket);
+                fixture.runTicks(buckets, (int) packDuration.toSeconds() + 1, () -> {
+                    startCreate(fixture, buckets, "key.b" + bucket);
+                    assertThat(buckets.getStatus(bucket).slow()).isFalse();
+                    assertThat(buckets.hasBetterAlternative(bucket)).isFalse();
+                });
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {600, 60_000})
+    void bucketThatReceivesAPackIsLeftIfItsPeersAcceptPacksFaster(int latencyMillis) {
+        runScenario(4, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.cluster.bucketNames().forEach(name -> fixture.getStore(name)
+                    .setLatencyModel(request -> request.key().startsWith("pack") ? Duration.ofMillis(200) : FAST_LATENCY));
+            startPack(fixture, buckets, 1);
+            fixture.runTicks(buckets, 3);
+
+            fixture.getStore("format2")
+                    .setLatencyModel(request ->
+                            request.key().startsWith("pack") ? Duration.ofMinutes(1) : Duration.ofMillis(latencyMillis));
+            startPack(fixture, buckets, 2);
+            fixture.runTicks(buckets, 4, () -> startCreate(fixture, buckets, "key.b2"));
+
+            assertThat(buckets.hasBetterAlternative(2)).isTrue();
         });
     }
 
@@ -265,6 +318,11 @@ class MonitoredBucketsTest {
 
             assertThat(fixture.getObjects("format1")).doesNotContainKey("key.b1");
         });
+    }
+
+    private static void startPack(BucketFixture fixture, MonitoredBuckets buckets, int bucket) {
+        var _ = buckets.getStore()
+                .createAsync("pack.b" + bucket, Unpooled.wrappedBuffer(new byte[PACK_SIZE_BYTES]), fixture.scheduler);
     }
 
     private static void startCreate(BucketFixture fixture, MonitoredBuckets buckets, String key) {

@@ -58,13 +58,15 @@ public record EpochPlacement(int bucketRecordNumber, int recordBucket, int journ
     /**
      * Returns whether {@link #chooseNext} would cite a newer bucket record, move the log or avoid an unhealthy bucket, and neither
      * the end of this epoch nor the log of the next would wait for a bucket that is down.
+     *
+     * @param mayLeaveSlowBucket whether an unhealthy bucket of the journal alone suffices
      */
-    public boolean isOutdated(BucketDirectory buckets) {
+    public boolean isOutdated(BucketDirectory buckets, boolean mayLeaveSlowBucket) {
         List<Integer> nextLog = buckets.getRecord().listActive(BucketRecord.Role.LOG);
         boolean movesLog = !nextLog.isEmpty() && !nextLog.equals(logBuckets);
         if (!movesLog
                 && buckets.getRecord().number() <= bucketRecordNumber
-                && !buckets.hasBetterAlternative(journalBucket)) {
+                && !(mayLeaveSlowBucket && buckets.hasBetterAlternative(journalBucket))) {
             return false;
         }
         long unusableCount = nextLog.stream()
