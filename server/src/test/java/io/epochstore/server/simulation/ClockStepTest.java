@@ -131,6 +131,7 @@ final class ClockStepTest {
     }
 
     private static void appendExpiringBytes(ClusterSimulation run, long segmentId, Duration maxAge) {
+        run.getWorkload().excludeFromFinalRead(segmentId);
         run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
             scheduler.await(client.setRetention(segmentId, RetentionPolicy.ofMaxAge(maxAge)));
             scheduler.await(scheduler.await(client.openWriter(segmentId)).append(new byte[100]));

@@ -105,14 +105,21 @@ final class ClusterSimulation {
         return isServed.get();
     }
 
-    /** Runs {@code scenario} on at least {@code minNodeCount} nodes, once they serve all containers. */
+    /** Runs {@code scenario} on at least {@code minNodeCount} nodes, once they serve all containers, and checks every invariant. */
     static History runScript(long seed, int minNodeCount, Consumer<ClusterSimulation> scenario) {
-        return runSeed(seed, minNodeCount, run -> {
+        History history = runSeed(seed, minNodeCount, run -> {
                     checkState(
                             run.waitUntil(run.cluster::isConverged), "the cluster did not converge before the fault");
                     scenario.accept(run);
                 })
                 .history();
+        Invariant.checkAll(history);
+        return history;
+    }
+
+    /** Permits logged exceptions whose log line or stack trace contains {@code messagePart}. */
+    void permitLoggedException(String messagePart) {
+        history.addEvent(new History.ExpectedException(messagePart));
     }
 
     SimulatedCluster getCluster() {

@@ -1,9 +1,10 @@
 package io.epochstore.server.simulation;
 
+import io.epochstore.client.EpochstoreException;
+import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.client.EpochstoreClient;
-import io.epochstore.client.SegmentWriter;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.knownbug.KnownBug;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -39,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FailoverScenarioTest {
     private static final Duration MAX_CALL_LATENCY = Duration.ofSeconds(30);
     private static final Duration CRASH_INTERVAL = Duration.ofSeconds(7);
+    private static final String INJECTED_REJECTION = "injected Fail[kind=REJECTED]";
 
     /** The time until a real node connects to ZooKeeper, which the simulation lacks. */
     private static final Duration JVM_START_TIME = Duration.ofSeconds(6);
@@ -187,9 +188,9 @@ class FailoverScenarioTest {
             });
             var appending = new AtomicBoolean(true);
             CompletableFuture<Void> appends = run.getWorkload().startOperatorTask((client, tasks) -> {
-                var writer = tasks.await(client.openWriter(run.getWorkload().getFirstSegmentId()));
+                RecordingWriter writer = run.getWorkload().openFirstSegmentWriter();
                 while (appending.get()) {
-                    tasks.await(writer.append(new byte[1]));
+                    tasks.await(writer.appendPayload(Payload.HEADER_BYTES));
                 }
             });
             scheduler.sleep(Duration.ofSeconds(10));
@@ -217,6 +218,7 @@ class FailoverScenarioTest {
     @ValueSource(ints = {1, 10})
     void storeOutageOfTheOwnerIsNoWrongRead(int outageSeconds) {
         runWithStoredPayload((run, read) -> {
+            run.permitLoggedException(INJECTED_REJECTION);
             failRequests(run, List.of(run.getFirstSegmentOwner()), "", ObjectStoreException.Kind.REJECTED);
             var _ = run.getScheduler().fork("read", read::getAsBoolean);
             run.getScheduler().sleep(Duration.ofSeconds(outageSeconds));
@@ -234,7 +236,7 @@ class FailoverScenarioTest {
                 2,
                 run -> run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
                     long segmentId = run.getWorkload().getFirstSegmentId();
-                    SegmentWriter writer = scheduler.await(client.openWriter(segmentId));
+                    RecordingWriter writer = run.getWorkload().openFirstSegmentWriter();
                     SimulatedZooKeeper zooKeeper = run.getCluster().getZooKeeper();
                     SimulatedZooKeeper.Snapshot snapshot = zooKeeper.takeSnapshot();
                     zooKeeper.stopServer();
@@ -244,6 +246,7 @@ class FailoverScenarioTest {
                             .getAssignment()
                             .getContainers(containerId)
                             .getEpoch();
+                    run.permitLoggedException(INJECTED_REJECTION);
                     // The log's PUTs are rejected until a takeover fences it, and at most one of the journal.
                     Set<Boolean> rejections = new HashSet<>();
                     var isFenced = new AtomicBoolean();
@@ -265,7 +268,7 @@ class FailoverScenarioTest {
                                     ? new StoreFault.Fail(ObjectStoreException.Kind.REJECTED)
                                     : new StoreFault.None());
 
-                    CompletableFuture<?> append = writer.append(new byte[100]);
+                    CompletableFuture<?> append = writer.appendPayload(100);
                     boolean isServed = scheduler.awaitCompletion(append, MAX_CALL_LATENCY);
                     zooKeeper.startServer(snapshot);
                     scheduler.await(append);
@@ -348,8 +351,8 @@ class FailoverScenarioTest {
                 3,
                 run -> run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
                     long segmentId = run.getWorkload().getFirstSegmentId();
-                    SegmentWriter writer = scheduler.await(client.openWriter(segmentId));
-                    scheduler.await(writer.append(new byte[100]));
+                    RecordingWriter writer = run.getWorkload().openFirstSegmentWriter();
+                    scheduler.await(writer.appendPayload(100));
                     String owner = run.getFirstSegmentOwner();
                     String victim = movesToUnreachableNode ? findOtherNode(run.getCluster(), owner) : owner;
                     Cancellable fault = run.getCluster()
@@ -360,7 +363,7 @@ class FailoverScenarioTest {
                                 client.getAdmin().moveContainer(Routing.getContainerOfSegment(segmentId), victim));
                     }
 
-                    assertThat(scheduler.await(run.measureLatency(writer.append(new byte[100]))))
+                    assertThat(scheduler.await(run.measureLatency(writer.appendPayload(100))))
                             .isLessThan(Duration.ofSeconds(6));
                     assertThat(run.getFirstSegmentOwner()).isEqualTo(victim);
                     fault.cancel();
@@ -461,9 +464,8 @@ class FailoverScenarioTest {
                 seed,
                 3,
                 run -> run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
-                    SegmentWriter writer =
-                            scheduler.await(client.openWriter(run.getWorkload().getFirstSegmentId()));
-                    scheduler.await(writer.append(new byte[100]));
+                    RecordingWriter writer = run.getWorkload().openFirstSegmentWriter();
+                    scheduler.await(writer.appendPayload(100));
                     List<String> sources = new ArrayList<>(List.of("operator"));
                     if (slowsPeers) {
                         sources.addAll(run.getCluster().getNodeHosts());
@@ -472,7 +474,7 @@ class FailoverScenarioTest {
                             .getNetwork()
                             .addFault(new LinkFault(LinkFault.Kind.SLOW, sources, List.of(run.getFirstSegmentOwner())));
                     for (int count = 0; count < 600; count++) {
-                        latencies.add(run.measureLatency(writer.append(new byte[100])));
+                        latencies.add(run.measureLatency(writer.appendPayload(100)));
                         scheduler.sleep(Duration.ofMillis(100));
                     }
                     fault.cancel();
@@ -529,24 +531,30 @@ class FailoverScenarioTest {
 
     /** Stores a payload that no node caches, and passes {@code scenario} a read that returns whether it has succeeded. */
     private static void runWithStoredPayload(BiConsumer<ClusterSimulation, BooleanSupplier> scenario) {
-        // Incompressible, because a compressed block has bits whose corruption does not change its content.
-        byte[] payload = new byte[100];
-        new Random(0).nextBytes(payload);
         ClusterSimulation.runScript(0, 2, run -> {
             Workload workload = run.getWorkload();
             long segmentId = workload.getFirstSegmentId();
             int containerId = Routing.getContainerOfSegment(segmentId);
             run.getScheduler().await(workload.startOperatorTask((client, scheduler) -> {
-                scheduler.await(scheduler.await(client.openWriter(segmentId)).append(payload));
+                // Incompressible, because a compressed block has bits whose corruption does not change its content.
+                scheduler.await(workload.openFirstSegmentWriter().appendPayload(100));
                 scheduler.await(client.getAdmin().compactContainer(containerId));
                 scheduler.await(client.getAdmin()
                         .moveContainer(containerId, findOtherNode(run.getCluster(), run.getFirstSegmentOwner())));
             }));
             scenario.accept(run, () -> {
-                CompletableFuture<Void> read = workload.startOperatorTask(
-                        (client, scheduler) -> scheduler.await(client.read(segmentId, 0, 100)));
-                run.getScheduler().awaitCompletion(read);
-                return !read.isCompletedExceptionally();
+                var succeeded = new AtomicBoolean();
+                run.getScheduler().await(workload.startOperatorTask((client, scheduler) -> {
+                    CompletableFuture<ByteString> read = client.read(segmentId, 0, 100);
+                    scheduler.awaitCompletion(read);
+                    if (read.isCompletedExceptionally()) {
+                        assertThat(read.exceptionNow()).isInstanceOf(EpochstoreException.class);
+                    } else {
+                        assertThat(new SegmentContent(read.resultNow()).getValidBytes()).isEqualTo(100);
+                        succeeded.set(true);
+                    }
+                }));
+                return succeeded.get();
             });
             run.getCluster().getStore().setFaultInjector(_ -> new StoreFault.None());
         });

@@ -2,7 +2,6 @@ package io.epochstore.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.client.SegmentWriter;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.protocol.Routing;
@@ -134,11 +133,10 @@ class HealthScenarioTest {
                 0,
                 5,
                 run -> run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
-                    SegmentWriter writer =
-                            scheduler.await(client.openWriter(run.getWorkload().getFirstSegmentId()));
+                    RecordingWriter writer = run.getWorkload().openFirstSegmentWriter();
                     List<String> victims = new ArrayList<>(List.of(run.getFirstSegmentOwner()));
                     injectLargeUploadFault(run, victims, () -> new StoreFault.Fail(kind));
-                    CompletableFuture<Duration> latency = run.measureLatency(writer.append(new byte[100]));
+                    CompletableFuture<Duration> latency = run.measureLatency(writer.appendPayload(100));
                     // The fault of the second node starts before it can commit.
                     while (victims.contains(run.getFirstSegmentOwner())) {
                         scheduler.sleep(Duration.ofMillis(1));
@@ -187,9 +185,9 @@ class HealthScenarioTest {
             failPuts(run, List.of(victim), key -> key.matches(keyPattern), errorKind);
 
             run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
-                SegmentWriter writer = scheduler.await(client.openWriter(segmentId));
+                RecordingWriter writer = run.getWorkload().openFirstSegmentWriter();
                 for (int index = 0; index < 1000; index++) {
-                    assertThat(scheduler.await(run.measureLatency(writer.append(new byte[2000]))))
+                    assertThat(scheduler.await(run.measureLatency(writer.appendPayload(2000))))
                             .isLessThan(Duration.ofSeconds(15));
                     if (!run.getFirstSegmentOwner().equals(victim)) {
                         break;

@@ -127,6 +127,9 @@ final class History {
     /** An exception that a process logged at the error level, where no caller could receive it. */
     record LoggedException(String message) implements Event {}
 
+    /** A part of the message of a {@link LoggedException} that the fault of a script causes. */
+    record ExpectedException(String messagePart) implements Event {}
+
     History(Simulation simulation) {
         this.simulation = simulation;
     }

@@ -1,5 +1,6 @@
 package io.epochstore.server.simulation;
 
+import io.epochstore.server.simulation.History.ExpectedException;
 import com.google.common.base.Throwables;
 import io.epochstore.client.EpochstoreException;
 import io.epochstore.client.RequestRefusedException;
@@ -11,7 +12,13 @@ import io.epochstore.server.simulation.History.LoggedException;
 final class NoUnexpectedFailure implements Invariant {
     @Override
     public void checkHistory(History history) {
-        history.getEvents(LoggedException.class).forEach(logged -> require(false, "%s", logged.message()));
+        for (LoggedException logged : history.getEvents(LoggedException.class)) {
+            require(
+                    history.getEvents(ExpectedException.class).stream()
+                            .anyMatch(expected -> logged.message().contains(expected.messagePart())),
+                    "%s",
+                    logged.message());
+        }
         for (Call<?> call : history.getCalls()) {
             if (!isOutcomeExpected(call)) {
                 require(false, "%s%n%s", call, Throwables.getStackTraceAsString(call.failure));

@@ -15,10 +15,14 @@ record Payload(int id, int length, long segmentId, UUID writerId, long sequence,
     static final int NO_PREDECESSOR = -1;
     static final int HEADER_BYTES = 2 * Integer.BYTES;
 
+    static boolean isCompressible(int id) {
+        return id % 2 == 0;
+    }
+
     static ByteString createBytes(int id, int length) {
         byte[] bytes = new byte[length];
         new SplittableRandom(id).nextBytes(bytes);
-        for (int index = 0; id % 2 == 0 && index < length; index++) {
+        for (int index = 0; isCompressible(id) && index < length; index++) {
             bytes[index] &= 3;
         }
         ByteBuffer.wrap(bytes).putInt(id).putInt(length);

@@ -1,5 +1,6 @@
 package io.epochstore.server.simulation;
 
+import io.epochstore.server.identity.WrongStoreException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,9 +28,7 @@ class SnapshotScenarioTest {
             SimulatedObjectStore snapshot = cluster.takeStoreSnapshot();
             run.getScheduler()
                     .await(run.getWorkload()
-                            .startOperatorTask((client, scheduler) -> scheduler.await(scheduler
-                                    .await(client.openWriter(run.getWorkload().getFirstSegmentId()))
-                                    .append(new byte[100]))));
+                            .startOperatorTask((_, scheduler) -> scheduler.await(run.getWorkload().openFirstSegmentWriter().appendPayload(100))));
             List<SimulatedNode> members =
                     cluster.getNodeHosts().stream().map(cluster::getNode).toList();
 
@@ -82,6 +81,8 @@ class SnapshotScenarioTest {
     void containerThatIsBehindInTheServingSnapshotOpensWithTheObjectsOfTheOriginal() {
         ClusterSimulation.runScript(0, 2, run -> {
             SimulatedCluster cluster = run.getCluster();
+            // The other nodes restart on the original, which the running node takes for a copy.
+            run.permitLoggedException(WrongStoreException.class.getName());
             run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
                 long behindId = createSegment(cluster, client, scheduler, 0);
                 long currentId = createSegment(cluster, client, scheduler, 1);

@@ -105,9 +105,7 @@ final class SubscriptionBufferTest {
         void appendBytes(int length) {
             Workload workload = run.getWorkload();
             run.getScheduler()
-                    .await(workload.startOperatorTask((client, scheduler) -> scheduler.await(scheduler
-                            .await(client.openWriter(workload.getFirstSegmentId()))
-                            .append(new byte[length]))));
+                    .await(workload.startOperatorTask((_, scheduler) -> scheduler.await(workload.openFirstSegmentWriter().appendPayload(length))));
         }
 
         void startSubscriptions(List<Long> ids, long offset, long limitOffset) {

@@ -1,5 +1,8 @@
 package io.epochstore.server.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
+import io.epochstore.client.SegmentWriter;
 import com.google.common.collect.Lists;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
@@ -29,6 +32,7 @@ final class Workload {
     private final RandomChoices choices;
     private final List<Endpoint> endpoints;
     private final List<Long> segmentIds = new ArrayList<>();
+    private final Set<Long> excludedSegmentIds = new HashSet<>();
     private final Map<Long, Long> acknowledgedLengths = new HashMap<>();
     private final List<CompletableFuture<Void>> loadTasks = new ArrayList<>();
     private final Map<String, ClientSession> sessionsByHost = new TreeMap<>();
@@ -117,7 +121,9 @@ final class Workload {
             EpochstoreClient client = operator.resultNow();
             for (long segmentId : segmentIds) {
                 scheduler.await(client.sealSegment(segmentId));
+                if (!excludedSegmentIds.contains(segmentId)) {
                 history.setFinalContent(segmentId, scheduler.await(client.read(segmentId, 0, Integer.MAX_VALUE)));
+                }
             }
         });
     }
@@ -134,6 +140,17 @@ final class Workload {
     CompletableFuture<Void> startOperatorTask(BiConsumer<EpochstoreClient, Scheduler> task) {
         return startTask(
                 operatorEndpoint, "script", () -> task.accept(operator.resultNow(), operatorEndpoint.getScheduler()));
+    }
+
+    /** Opens a writer of the first segment for a task of {@link #startOperatorTask}. Blocks. */
+    RecordingWriter openFirstSegmentWriter() {
+        SegmentWriter writer = operatorEndpoint.getScheduler().await(operator.resultNow().openWriter(getFirstSegmentId()));
+        return new RecordingWriter(this, history, writer);
+    }
+
+    /** Omits a segment from the final read, because its script lets bytes expire and checks that itself. */
+    void excludeFromFinalRead(long segmentId) {
+        excludedSegmentIds.add(segmentId);
     }
 
     List<Long> getSegmentIds() {

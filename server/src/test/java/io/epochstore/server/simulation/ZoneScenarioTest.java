@@ -2,7 +2,6 @@ package io.epochstore.server.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.client.SegmentWriter;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.server.health.MemberHealth;
@@ -29,11 +28,10 @@ class ZoneScenarioTest {
                     .forEach(zoneHosts::add);
 
             run.getScheduler().await(run.getWorkload().startOperatorTask((client, scheduler) -> {
-                SegmentWriter writer =
-                        scheduler.await(client.openWriter(run.getWorkload().getFirstSegmentId()));
-                scheduler.await(writer.append(new byte[100]));
+                RecordingWriter writer = run.getWorkload().openFirstSegmentWriter();
+                scheduler.await(writer.appendPayload(100));
                 List<Cancellable> faults = isolateHosts(cluster, zoneHosts);
-                assertThat(scheduler.await(run.measureLatency(writer.append(new byte[100]))))
+                assertThat(scheduler.await(run.measureLatency(writer.appendPayload(100))))
                         .isLessThan(Duration.ofSeconds(4));
                 scheduler.sleep(Duration.ofSeconds(30));
                 faults.forEach(Cancellable::cancel);
