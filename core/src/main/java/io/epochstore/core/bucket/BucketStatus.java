@@ -10,7 +10,12 @@ package io.epochstore.core.bucket;
  * @param stallExplained whether it is unreachable, but its peers would need as long for the uploads that it is receiving
  */
 public record BucketStatus(
-        long stalledTicks, long failingTicks, long ticksSinceReadOrCreate, long ticksSinceReadAndCreate, boolean slow, boolean stallExplained) {
+        long stalledTicks,
+        long failingTicks,
+        long ticksSinceReadOrCreate,
+        long ticksSinceReadAndCreate,
+        boolean slow,
+        boolean stallExplained) {
     /** A bucket that has stalled for this long is unreachable. */
     public static final int UNREACHABLE_TICKS = 11;
 

@@ -1,6 +1,5 @@
 package io.epochstore.core.bucket;
 
-import java.util.OptionalDouble;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.core.bucket.MonitoredBucket.Latency;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;

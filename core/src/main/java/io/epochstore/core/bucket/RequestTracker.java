@@ -56,7 +56,13 @@ final class RequestTracker {
      * @param failing whether the last request to end has failed
      * @param unexplainedMedianMillis the median without the delays that the uploads of this process explain
      */
-    record Summary(long stalledTicks, long ticksSinceResponse, boolean failing, int medianMillis, int latestMillis, int unexplainedMedianMillis) {
+    record Summary(
+            long stalledTicks,
+            long ticksSinceResponse,
+            boolean failing,
+            int medianMillis,
+            int latestMillis,
+            int unexplainedMedianMillis) {
         static final Summary INITIAL = new Summary(0, 0, false, 0, 0, 0);
     }
 
@@ -70,7 +76,9 @@ final class RequestTracker {
         failing = false;
         stalledTicks = 0;
         ticksSinceResponse = 0;
-        addSample(scaleLatency(elapsedNanos, sizeBytes), scaleLatency(Math.max(0, elapsedNanos - explainedNanos), sizeBytes));
+        addSample(
+                scaleLatency(elapsedNanos, sizeBytes),
+                scaleLatency(Math.max(0, elapsedNanos - explainedNanos), sizeBytes));
         longTermMedianMillis = Math.min(
                 MAX_LONG_TERM_MILLIS,
                 longTermMedianMillis
@@ -98,12 +106,19 @@ final class RequestTracker {
         ticksSinceResponse++;
         stalledTicks = inFlightCount > 0 || failing ? stalledTicks + 1 : 0;
         return new Summary(
-                stalledTicks, ticksSinceResponse, failing, computeMedian(samplesMillis), samplesMillis[latestIndex], computeMedian(unexplainedSamplesMillis));
+                stalledTicks,
+                ticksSinceResponse,
+                failing,
+                computeMedian(samplesMillis),
+                samplesMillis[latestIndex],
+                computeMedian(unexplainedSamplesMillis));
     }
 
     /** Returns empty before enough requests have ended. */
     synchronized Optional<Duration> findMedianLatency() {
-        return recordedCount < SAMPLE_COUNT ? Optional.empty() : Optional.of(Duration.ofMillis(computeMedian(samplesMillis)));
+        return recordedCount < SAMPLE_COUNT
+                ? Optional.empty()
+                : Optional.of(Duration.ofMillis(computeMedian(samplesMillis)));
     }
 
     /** Like {@link #findMedianLatency}, but at most the median of about the last thousand responses, which a busy second does not raise. */

@@ -1,12 +1,12 @@
 package io.epochstore.core.container;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.runtime.Cancellable;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a served epoch hands the container to its own instance, and prepares that: when its journal is full, or its
@@ -36,7 +36,13 @@ final class EpochRenewal {
     private boolean started;
     private boolean closed;
 
-    EpochRenewal(int containerId, NodeResources node, EpochOwner owner, TakeoverLoop takeovers, StepRunner steps, Listener listener) {
+    EpochRenewal(
+            int containerId,
+            NodeResources node,
+            EpochOwner owner,
+            TakeoverLoop takeovers,
+            StepRunner steps,
+            Listener listener) {
         this.containerId = containerId;
         this.node = node;
         this.owner = owner;
@@ -87,7 +93,8 @@ final class EpochRenewal {
             prepareRenewal("the list of buckets has changed");
         } else if (!owner.hasInheritedLog()
                 && owner.getPlacement().isOutdated(node.buckets(), /* mayLeaveSlowBucket= */ true)) {
-            // A renewal abandons the running checkpoints, so epochs that each left a slow bucket would never publish one.
+            // A renewal abandons the running checkpoints, so epochs that each left a slow bucket would never publish
+            // one.
             prepareRenewal("the bucket of its journal is slow");
         }
     }

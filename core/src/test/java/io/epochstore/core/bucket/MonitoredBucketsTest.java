@@ -1,12 +1,10 @@
 package io.epochstore.core.bucket;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.google.common.collect.Comparators;
 import static io.epochstore.core.bucket.BucketFixture.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Comparators;
 import io.epochstore.core.format.layout.BucketRecord.Role;
 import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.objectstore.BucketLayout;
@@ -27,6 +25,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MonitoredBucketsTest {
     private static final Duration SLOW_LATENCY = Duration.ofMillis(600);
@@ -99,14 +99,18 @@ class MonitoredBucketsTest {
     void bucketThatReceivesAPackIsLeftIfItsPeersAcceptPacksFaster(int latencyMillis) {
         runScenario(4, fixture -> {
             MonitoredBuckets buckets = fixture.startNode();
-            fixture.cluster.bucketNames().forEach(name -> fixture.getStore(name)
-                    .setLatencyModel(request -> request.key().startsWith("pack") ? Duration.ofMillis(200) : FAST_LATENCY));
+            fixture.cluster
+                    .bucketNames()
+                    .forEach(name -> fixture.getStore(name)
+                            .setLatencyModel(request ->
+                                    request.key().startsWith("pack") ? Duration.ofMillis(200) : FAST_LATENCY));
             startPack(fixture, buckets, 1);
             fixture.runTicks(buckets, 3);
 
             fixture.getStore("format2")
-                    .setLatencyModel(request ->
-                            request.key().startsWith("pack") ? Duration.ofMinutes(1) : Duration.ofMillis(latencyMillis));
+                    .setLatencyModel(request -> request.key().startsWith("pack")
+                            ? Duration.ofMinutes(1)
+                            : Duration.ofMillis(latencyMillis));
             startPack(fixture, buckets, 2);
             fixture.runTicks(buckets, 4, () -> startCreate(fixture, buckets, "key.b2"));
 

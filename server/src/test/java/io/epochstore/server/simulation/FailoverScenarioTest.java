@@ -1,10 +1,10 @@
 package io.epochstore.server.simulation;
 
-import io.epochstore.client.EpochstoreException;
-import com.google.protobuf.ByteString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.EpochstoreException;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.knownbug.KnownBug;
@@ -550,7 +550,8 @@ class FailoverScenarioTest {
                     if (read.isCompletedExceptionally()) {
                         assertThat(read.exceptionNow()).isInstanceOf(EpochstoreException.class);
                     } else {
-                        assertThat(new SegmentContent(read.resultNow()).getValidBytes()).isEqualTo(100);
+                        assertThat(new SegmentContent(read.resultNow()).getValidBytes())
+                                .isEqualTo(100);
                         succeeded.set(true);
                     }
                 }));

@@ -1,11 +1,11 @@
 package io.epochstore.server.simulation;
 
-import io.epochstore.server.simulation.History.ExpectedException;
 import com.google.common.base.Throwables;
 import io.epochstore.client.EpochstoreException;
 import io.epochstore.client.RequestRefusedException;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.server.simulation.History.Call;
+import io.epochstore.server.simulation.History.ExpectedException;
 import io.epochstore.server.simulation.History.LoggedException;
 
 /** No process logs an uncaught exception, and no fault of the infrastructure makes a valid call fail permanently. */

@@ -29,7 +29,8 @@ final class RecordingWriter {
                 id, length, writer.getSegmentId(), writer.getWriterId(), writer.getNextSequence(), predecessorId);
         predecessorId = id;
         CompletableFuture<AppendResult> result = writer.append(Payload.createBytes(id, length));
-        history.addEvent(new Append(payload, history.recordCall(Call.Kind.TASK, "append of " + payload, result), false));
+        history.addEvent(
+                new Append(payload, history.recordCall(Call.Kind.TASK, "append of " + payload, result), false));
         return result;
     }
 }

@@ -1,6 +1,5 @@
 package io.epochstore.server.simulation;
 
-import io.epochstore.server.identity.WrongStoreException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.identity.WrongStoreException;
 import io.epochstore.simulator.SimulatedObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -28,7 +28,8 @@ class SnapshotScenarioTest {
             SimulatedObjectStore snapshot = cluster.takeStoreSnapshot();
             run.getScheduler()
                     .await(run.getWorkload()
-                            .startOperatorTask((_, scheduler) -> scheduler.await(run.getWorkload().openFirstSegmentWriter().appendPayload(100))));
+                            .startOperatorTask((_, scheduler) -> scheduler.await(
+                                    run.getWorkload().openFirstSegmentWriter().appendPayload(100))));
             List<SimulatedNode> members =
                     cluster.getNodeHosts().stream().map(cluster::getNode).toList();
 

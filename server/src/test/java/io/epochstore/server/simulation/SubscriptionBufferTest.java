@@ -105,7 +105,8 @@ final class SubscriptionBufferTest {
         void appendBytes(int length) {
             Workload workload = run.getWorkload();
             run.getScheduler()
-                    .await(workload.startOperatorTask((_, scheduler) -> scheduler.await(workload.openFirstSegmentWriter().appendPayload(length))));
+                    .await(workload.startOperatorTask((_, scheduler) ->
+                            scheduler.await(workload.openFirstSegmentWriter().appendPayload(length))));
         }
 
         void startSubscriptions(List<Long> ids, long offset, long limitOffset) {

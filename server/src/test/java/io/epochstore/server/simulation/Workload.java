@@ -1,11 +1,9 @@
 package io.epochstore.server.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.epochstore.client.SegmentWriter;
 import com.google.common.collect.Lists;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.SegmentWriter;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.simulation.History.Call;
@@ -15,8 +13,10 @@ import io.epochstore.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -122,7 +122,7 @@ final class Workload {
             for (long segmentId : segmentIds) {
                 scheduler.await(client.sealSegment(segmentId));
                 if (!excludedSegmentIds.contains(segmentId)) {
-                history.setFinalContent(segmentId, scheduler.await(client.read(segmentId, 0, Integer.MAX_VALUE)));
+                    history.setFinalContent(segmentId, scheduler.await(client.read(segmentId, 0, Integer.MAX_VALUE)));
                 }
             }
         });
@@ -144,7 +144,8 @@ final class Workload {
 
     /** Opens a writer of the first segment for a task of {@link #startOperatorTask}. Blocks. */
     RecordingWriter openFirstSegmentWriter() {
-        SegmentWriter writer = operatorEndpoint.getScheduler().await(operator.resultNow().openWriter(getFirstSegmentId()));
+        SegmentWriter writer =
+                operatorEndpoint.getScheduler().await(operator.resultNow().openWriter(getFirstSegmentId()));
         return new RecordingWriter(this, history, writer);
     }
 
