@@ -258,7 +258,6 @@ public final class NodeAssembly {
                 context,
                 host,
                 storeMonitor,
-                adminService.getDepartedMembers(),
                 () -> CompletableFuture.allOf(eventLoops.whenResponsive(), agent.whenResponsive()),
                 this::isReady,
                 member -> member.equals(context.self())
@@ -274,7 +273,8 @@ public final class NodeAssembly {
         host.addStateListener(notification);
     }
 
-    private boolean isReady() {
+    /** Returns whether the node is admitted, and neither draining, excluded nor stalled. */
+    public boolean isReady() {
         ClusterView view = context.coordinator().getView();
         return isAccepting(view)
                 && view.getExclusion(context.self()) == Exclusion.NOT_EXCLUDED

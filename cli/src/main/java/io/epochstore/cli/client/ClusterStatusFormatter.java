@@ -162,8 +162,11 @@ final class ClusterStatusFormatter {
         long bytesPerSecond = report.getContainersList().stream()
                 .mapToLong(ContainerReport::getAppendBytesPerSecond)
                 .sum();
-        List<Object> row =
-                new ArrayList<>(createStateRow(node, describeState(node) + (isController ? ",controller" : "")));
+        List<Object> row = new ArrayList<>(createStateRow(
+                node,
+                describeState(node)
+                        + (report.getZookeeperUnreachable() ? ",no-zookeeper" : "")
+                        + (isController ? ",controller" : "")));
         Collections.addAll(
                 row,
                 report.getContainersCount(),

@@ -76,6 +76,7 @@ record StopCheck(ClusterStatus status, Set<String> stoppingIds) {
         NodeReport report = status.nodeReports().get(node.getNodeId());
         return report != null
                 && !report.getStoreUnreachable()
+                && !report.getZookeeperUnreachable()
                 && report.getUnreachableBucketsCount() == 0
                 && !node.getDraining()
                 && node.getExclusion().isEmpty()

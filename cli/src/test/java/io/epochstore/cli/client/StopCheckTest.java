@@ -59,6 +59,14 @@ class StopCheckTest {
     }
 
     @Test
+    void nodeWithoutZooKeeperReplacesNoOther() {
+        reports.get("node-5").setZookeeperUnreachable(true);
+
+        assertThat(findProblems("node-0", "node-1")).singleElement().asString().endsWith("node-0, node-1, node-5");
+        assertThat(ClusterStatusFormatter.formatStatus(createStatus())).contains("up,no-zookeeper");
+    }
+
+    @Test
     void unservedContainerOrUnreachableBucketForbidsEveryStop() {
         topology.getRoutesBuilder(3).setServing(false);
         reports.get("node-2").addUnreachableBuckets(1);

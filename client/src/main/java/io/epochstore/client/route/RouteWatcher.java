@@ -231,6 +231,11 @@ public final class RouteWatcher implements ClusterView {
         return watches.stream().anyMatch(watch -> address.equals(watch.address));
     }
 
+    /** A node without ZooKeeper refuses administrative calls. */
+    private boolean isStale(String address) {
+        return watches.stream().anyMatch(watch -> watch.stale && address.equals(watch.address));
+    }
+
     private final class Watch implements NodeCall.Handler<RoutingUpdate> {
         private final Backoff backoff = new Backoff();
         private final WatchTimeout timeout = new WatchTimeout();
@@ -300,7 +305,7 @@ public final class RouteWatcher implements ClusterView {
                 backoff.recordSuccess();
                 scheduleReconnect(timeout.getDuration());
             }
-            if (responsiveNode.getAddress() == null) {
+            if (responsiveNode.getAddress() == null || (!stale && isStale(responsiveNode.getAddress()))) {
                 responsiveNode.publishAddress(requireNonNull(address));
             }
             update.getRoutesList()

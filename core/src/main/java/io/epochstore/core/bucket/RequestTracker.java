@@ -77,8 +77,8 @@ final class RequestTracker {
         stalledTicks = 0;
         ticksSinceResponse = 0;
         addSample(
-                scaleLatency(elapsedNanos, sizeBytes),
-                scaleLatency(Math.max(0, elapsedNanos - explainedNanos), sizeBytes));
+                scaleLatency((double) elapsedNanos, sizeBytes),
+                scaleLatency(Math.max(0, (double) elapsedNanos - explainedNanos), sizeBytes));
         longTermMedianMillis = Math.min(
                 MAX_LONG_TERM_MILLIS,
                 longTermMedianMillis

@@ -206,8 +206,8 @@ final class LiveMembers {
 
     /** Returns whether {@code member} does not see or complete all that clients offer, so that its load is too low. */
     boolean hasUnservedDemand(long member) {
-        return (reportedMembers.contains(member) || cluster.getHealth(member).isStalled())
-                && isFaultLocal(member, this::isImpaired);
+        return (reportedMembers.contains(member) && isReportedFaultLocal(member))
+                || (cluster.getHealth(member).isStalled() && isFaultLocal(member, this::isImpaired));
     }
 
     /** Gives {@code member} no container in this round, because a {@link ClientPathCheck} has yet to show whether clients reach it. */
@@ -338,7 +338,15 @@ final class LiveMembers {
                 && !receivesAppends(member)
                 && getUptime(member) != Uptime.STARTING
                 && membership.getFailoverDelay(Suspicion.SILENCE, cluster).isZero()
-                && isFaultLocal(member, this::isImpaired);
+                && isReportedFaultLocal(member);
+    }
+
+    /** Clients report each member that they cannot reach, so one that runs and has no report is usable even without appends. */
+    private boolean isReportedFaultLocal(long member) {
+        return isFaultLocal(member, this::isImpaired)
+                || selectMembers(other -> cluster.getHealth(other).isAlive() && !isImpaired(other))
+                                .size()
+                        >= selectMembers(this::isImpaired).size();
     }
 
     private Set<Long> getOtherDestinations(long member) {

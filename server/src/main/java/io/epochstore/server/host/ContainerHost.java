@@ -40,6 +40,7 @@ import java.util.stream.Stream;
 /** The containers of one node. Thread-safe. */
 public final class ContainerHost implements AutoCloseable {
     private static final int MAX_TAKEOVER_REPORTS = 4096;
+    private static final Duration OWNERSHIP_CHECK_INTERVAL = Duration.ofSeconds(5);
 
     private final HostContext context;
     private final int containerCount;
@@ -59,6 +60,10 @@ public final class ContainerHost implements AutoCloseable {
     private final Queue<TakeoverReport> takeovers =
             Queues.synchronizedQueue(EvictingQueue.create(MAX_TAKEOVER_REPORTS));
     private final List<Runnable> stateListeners = new CopyOnWriteArrayList<>();
+
+    // Confined to the thread that calls onTick.
+    private Duration uncheckedDuration = Duration.ZERO;
+    private CompletableFuture<?> ownershipCheck = CompletableFuture.allOf();
 
     private final HandoffPoller handoffPoller;
     private final CpuMeter cpuMeter;
@@ -123,6 +128,7 @@ public final class ContainerHost implements AutoCloseable {
     public void onTick(Duration interval) {
         containerFactory.recordWallClock();
         cpuMeter.sampleCpuTime();
+        checkOwnershipIfStale(interval);
         boolean anyOpened = false;
         List<CommitMeter.Sample> samples = new ArrayList<>();
         for (HostedEntry entry : hosted.values()) {
@@ -154,6 +160,19 @@ public final class ContainerHost implements AutoCloseable {
         if (count != stalledCount) {
             stalledCount = count;
             stateListeners.forEach(Runnable::run);
+        }
+    }
+
+    /** Without ZooKeeper, only a query shows an idle owner that it is fenced. The instance then terminates. */
+    private void checkOwnershipIfStale(Duration interval) {
+        uncheckedDuration = context.coordinator().isStale() ? uncheckedDuration.plus(interval) : Duration.ZERO;
+        if (uncheckedDuration.compareTo(OWNERSHIP_CHECK_INTERVAL) >= 0 && ownershipCheck.isDone()) {
+            uncheckedDuration = Duration.ZERO;
+            ownershipCheck = CompletableFuture.allOf(hosted.values().stream()
+                    .flatMap(entry -> entry.supervisor().getInstance().stream())
+                    .filter(instance -> instance.getServingStatus().isPresent())
+                    .map(instance -> instance.getContainer().listSegments("", "", 1))
+                    .toArray(CompletableFuture<?>[]::new));
         }
     }
 

@@ -3,6 +3,7 @@ package io.epochstore.server.monitoring;
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.assignment.DepartedMembers;
 import io.epochstore.server.host.HostContext;
 import java.time.Instant;
 import java.util.List;
@@ -39,8 +40,9 @@ record ClusterSnapshot(
                         .apply(entry.getMember())
                         .handle((report, _) -> new MemberReport(entry, Optional.ofNullable(report))))
                 .toList();
-        Stream<MemberReport> departed = node.departedMembers().listEntries(view).stream()
-                .map(entry -> new MemberReport(entry, Optional.empty()));
+        Stream<MemberReport> departed =
+                DepartedMembers.listEntries(view.assignment(), context.clock().currentTimeMillis()).stream()
+                        .map(entry -> new MemberReport(entry, Optional.empty()));
         return new ClusterSnapshot(
                 node.clusterId(),
                 context.self().getNodeId(),

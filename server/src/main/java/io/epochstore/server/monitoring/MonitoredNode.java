@@ -2,7 +2,6 @@ package io.epochstore.server.monitoring;
 
 import io.epochstore.protocol.v1.NodeReport;
 import io.epochstore.protocol.v1.peer.Member;
-import io.epochstore.server.assignment.DepartedMembers;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.storehealth.StoreMonitor;
@@ -23,7 +22,6 @@ public record MonitoredNode(
         HostContext context,
         ContainerHost host,
         StoreMonitor store,
-        DepartedMembers departedMembers,
         Supplier<CompletableFuture<?>> responsiveness,
         BooleanSupplier readiness,
         Function<Member, CompletableFuture<NodeReport>> reportSource) {}

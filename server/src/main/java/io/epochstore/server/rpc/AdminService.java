@@ -34,7 +34,6 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.server.assignment.ClusterOperations;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.assignment.CoordinationException;
-import io.epochstore.server.assignment.DepartedMembers;
 import io.epochstore.server.assignment.NodeDrains;
 import io.epochstore.server.assignment.RetentionPauseReplicator;
 import io.epochstore.server.host.ContainerHost;
@@ -68,7 +67,6 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
     private final IdentityGuard identity;
     private final ReplicaLag replicaLag;
     private final UsageCache usage;
-    private final DepartedMembers departedMembers = new DepartedMembers();
 
     public AdminService(
             String clusterId,
@@ -96,11 +94,6 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 containerId -> host.getContainer(containerId).getRemovals());
         this.operations = new ClusterOperations(context.coordinator());
         this.drains = new NodeDrains(context.coordinator());
-        context.coordinator().addListener(departedMembers::observeView);
-    }
-
-    public DepartedMembers getDepartedMembers() {
-        return departedMembers;
     }
 
     @Override
@@ -123,7 +116,8 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 .map(Member::getNodeId)
                 .ifPresent(status::setControllerNodeId);
         status.addAllNodes(NodeDescriptions.describeLiveNodes(view))
-                .addAllFailedNodes(NodeDescriptions.describeFailedNodes(view, departedMembers));
+                .addAllFailedNodes(NodeDescriptions.describeFailedNodes(
+                        view, context.clock().currentTimeMillis()));
         completeCall(responses, status.build());
     }
 
@@ -154,6 +148,7 @@ public final class AdminService extends AdminServiceGrpc.AdminServiceImplBase {
                 .setProcessorCount(Runtime.getRuntime().availableProcessors())
                 .setStatusUrl(statusUrl)
                 .setStoreUnreachable(store.getHealth() == StoreHealth.UNREACHABLE)
+                .setZookeeperUnreachable(context.coordinator().isStale())
                 .setMemoryUsedBytes(budget.getUsedBytes())
                 .setMemoryBudgetBytes(budget.getCapacityBytes())
                 .addAllDamage(host.getDamageReports())

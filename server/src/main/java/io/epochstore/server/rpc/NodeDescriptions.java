@@ -27,11 +27,13 @@ final class NodeDescriptions {
     }
 
     /** Returns one description for each node id that has no live process, unless it was drained. */
-    static List<NodeDescription> describeFailedNodes(ClusterView view, DepartedMembers departedMembers) {
+    static List<NodeDescription> describeFailedNodes(ClusterView view, long nowMillis) {
         Set<String> describedIds = view.getLiveMembers().stream()
                 .map(entry -> entry.getMember().getNodeId())
                 .collect(Collectors.toSet());
-        return Stream.concat(view.assignment().getMembersList().stream(), departedMembers.listEntries(view).stream())
+        return Stream.concat(
+                        view.assignment().getMembersList().stream(),
+                        DepartedMembers.listEntries(view.assignment(), nowMillis).stream())
                 .filter(entry -> !entry.getDraining()
                         && describedIds.add(entry.getMember().getNodeId()))
                 .map(entry -> describeNode(entry).build())

@@ -45,7 +45,7 @@ public final class PeerClient implements HeartbeatTransport, HandoffTransport, J
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
     /** The verifier of a joining node or of an object waits for the store. */
-    private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(15);
+    static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(15);
 
     private final PeerChannelFactory channels;
     private final Metadata headers = new Metadata();

@@ -1,5 +1,6 @@
 package io.epochstore.server.rpc;
 
+import com.google.common.collect.Comparators;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Scheduler;
@@ -34,7 +35,7 @@ public final class ReadComparison {
     /** In each round, both nodes read a whole object. */
     private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(20);
 
-    /** A read that is still pending counts as failed in a round, so that each round need not wait for the store's timeout. */
+    /** A read that is still pending does not end the comparison, so that the rounds need not wait for the store's timeout. */
     private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
 
     private final HostContext context;
@@ -91,16 +92,24 @@ public final class ReadComparison {
     private void compareReads(String key, Member peer) {
         Scheduler scheduler = context.scheduler();
         CompletableFuture<Boolean> ownRead = context.factory().isObjectIntact(key);
+        long startNanos = context.clock().nanoTime();
         try {
             // The object may be restored after the first read, and so only the last one shows a difference.
-            boolean misread = !awaitIntact(key, ownRead);
+            boolean misread = !awaitIntact(key, ownRead, ROUND_TIMEOUT);
             for (int round = 0; misread && round < ROUND_COUNT; round++) {
                 misread = scheduler.await(peers.verifyObject(peer, key));
                 if (misread) {
-                    ownRead = ownRead.isDone() ? context.factory().isObjectIntact(key) : ownRead;
-                    misread = !awaitIntact(key, ownRead);
+                    if (ownRead.isDone() && !isIntact(ownRead)) {
+                        ownRead = context.factory().isObjectIntact(key);
+                        startNanos = context.clock().nanoTime();
+                    }
+                    misread = !awaitIntact(key, ownRead, ROUND_TIMEOUT);
                 }
             }
+            // A pending read is wrong only once it has had as much time as the peer's.
+            Duration remaining =
+                    PeerClient.VERIFICATION_TIMEOUT.minusNanos(context.clock().nanoTime() - startNanos);
+            misread = misread && !awaitIntact(key, ownRead, Comparators.max(remaining, Duration.ZERO));
             misreadKey = misread ? Optional.of(key) : Optional.empty();
             if (misread) {
                 LOG.error("This node gets wrong reads of object {}, which node {} reads intact", key, peer.getNodeId());
@@ -109,16 +118,20 @@ public final class ReadComparison {
             LOG.debug("The comparison of object {} will be repeated", key, failure);
         }
         scheduler.awaitCompletion(ownRead);
-        if (ownRead.state() == Future.State.SUCCESS && ownRead.resultNow()) {
+        if (isIntact(ownRead)) {
             misreadKey = Optional.empty();
         }
         scheduler.sleep(COMPARISON_INTERVAL);
     }
 
+    private static boolean isIntact(CompletableFuture<Boolean> read) {
+        return read.state() == Future.State.SUCCESS && read.resultNow();
+    }
+
     /** Throws if a failure of {@code read} gives no verdict on {@code key}, because this node is congested, or the bucket is throttling or unreachable. */
-    private boolean awaitIntact(String key, CompletableFuture<Boolean> read) {
+    private boolean awaitIntact(String key, CompletableFuture<Boolean> read, Duration timeout) {
         try {
-            if (!context.scheduler().awaitCompletion(read, ROUND_TIMEOUT)) {
+            if (!context.scheduler().awaitCompletion(read, timeout)) {
                 throw new ObjectStoreException(
                         congested ? ObjectStoreException.Kind.THROTTLED : ObjectStoreException.Kind.TRANSIENT,
                         "the read of " + key + " is pending");

@@ -233,6 +233,20 @@ class ContainerProgressTest extends ControllerFixture {
     }
 
     @Test
+    void reportedZoneLosesItsContainersAlthoughNoMemberReceivesAppends() {
+        receivesAppends = (_, _) -> false;
+        LongStream.rangeClosed(4, 6).forEach(member -> registerMember(member, "node-" + member));
+        runForSeconds(60);
+        assertThat(countContainers(2)).isPositive();
+
+        heartbeatEdits.put(1L, heartbeat -> addConfirmedReports(heartbeat, 2L, 3L));
+        runForSeconds(1);
+
+        assertThat(countContainers(2) + countContainers(3)).isZero();
+        assertThat(getExclusions()).containsOnly(Exclusion.UNUSABLE);
+    }
+
+    @Test
     void clientThatReportsMostMembersMovesNothing() {
         receivesAppends = (_, _) -> false;
         heartbeatEdits.put(3L, heartbeat -> addConfirmedReports(heartbeat, 1L, 2L));

@@ -164,6 +164,96 @@ class FailoverScenarioTest {
         });
     }
 
+    /** The verification of a large pack takes seconds on every node. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_500, 2_500, 7_000})
+    void oneFailedReadOfAnObjectThatAllNodesReadSlowlyExcludesNoNode(int readMillis) {
+        runWithStoredPayload((run, read) -> {
+            var readCount = new AtomicInteger();
+            run.getCluster().getStore().setFaultInjector(request -> {
+                if (!request.key().contains("/segment/")) {
+                    return new StoreFault.None();
+                }
+                // The first GET fails after its hedge has succeeded, so no later success clears the suspicion.
+                boolean isLost = readCount.getAndIncrement() == 0;
+                return new StoreFault.Defer(run.getScheduler().fork("transfer", () -> {
+                    run.getScheduler().sleep(Duration.ofMillis(isLost ? 25_000 : readMillis));
+                    return isLost ? new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT) : new StoreFault.None();
+                }));
+            });
+            assertThat(read.getAsBoolean()).isTrue();
+
+            assertThat(run.waitUntil(() -> hasExclusionForWrongReads(run))).isFalse();
+        });
+    }
+
+    @Test
+    void failedNodeIsListedByNodesThatRestartedAfterItsSessionExpired() {
+        ClusterSimulation.runScript(0, 3, run -> {
+            List<String> hosts = run.getCluster().getNodeHosts();
+            Cancellable crash = run.crashNode(hosts.getFirst());
+            run.getScheduler().sleep(Duration.ofMinutes(1));
+            for (String host : hosts.subList(1, hosts.size())) {
+                run.crashNode(host).cancel();
+                run.getScheduler().sleep(Duration.ofSeconds(30));
+            }
+            assertThat(listFailedNodes(run)).containsExactly(hosts.getFirst());
+
+            crash.cancel();
+            assertThat(run.waitUntil(() -> listFailedNodes(run).isEmpty())).isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3})
+    void administrativeCallsAvoidTheNodeWithoutZooKeeper(long seed) {
+        ClusterSimulation.runScript(seed, 2, run -> {
+            List<String> hosts = run.getCluster().getNodeHosts();
+            List<Cancellable> faults = new ArrayList<>();
+            hosts.stream().skip(2).map(run::crashNode).forEach(faults::add);
+            run.getScheduler().sleep(Duration.ofSeconds(20));
+            faults.add(run.getCluster()
+                    .getNetwork()
+                    .addFault(new LinkFault(
+                            LinkFault.Kind.DROP, List.of(hosts.getFirst()), List.of(SimulatedZooKeeper.HOST))));
+            run.getScheduler().sleep(Duration.ofSeconds(20));
+
+            Endpoint endpoint = run.getWorkload().getClientEndpoints().getFirst();
+            for (int count = 0; count < 10; count++) {
+                EpochstoreClient client =
+                        run.getScheduler().await(run.getWorkload().connectClient(endpoint));
+                assertThat(run.getScheduler()
+                                .await(run.measureLatency(client.getAdmin().getTopology())))
+                        .isLessThan(Duration.ofSeconds(2));
+                run.getScheduler().await(endpoint.getScheduler().forkAction("close", client::close));
+            }
+            faults.forEach(Cancellable::cancel);
+        });
+    }
+
+    @Test
+    void idleNodeThatWasFailedOverWithoutItsKnowledgeIsNotReady() {
+        ClusterSimulation.runScript(0, 3, run -> {
+            String victim = run.getFirstSegmentOwner();
+            SimulatedNode node = run.getCluster().getNode(victim);
+            List<String> others = new ArrayList<>(run.getCluster().getNodeHosts());
+            others.remove(victim);
+            others.addAll(List.of(SimulatedZooKeeper.HOST, "operator"));
+            run.getScheduler().sleep(Duration.ofSeconds(40));
+            assertThat(node.isReady()).isTrue();
+
+            SimulatedNetwork network = run.getCluster().getNetwork();
+            List<Cancellable> faults = List.of(
+                    network.addFault(new LinkFault(LinkFault.Kind.DROP, List.of(victim), others)),
+                    network.addFault(new LinkFault(LinkFault.Kind.DROP, others, List.of(victim))));
+            run.getScheduler().sleep(Duration.ofSeconds(15));
+
+            assertThat(run.getFirstSegmentOwner()).isNotEqualTo(victim);
+            assertThat(node.isReady()).isFalse();
+            faults.forEach(Cancellable::cancel);
+        });
+    }
+
     @Test
     void slowReadOfAnOwnerWhoseCommitsQueueIsNoWrongRead() {
         runWithStoredPayload((run, read) -> {
@@ -570,6 +660,17 @@ class FailoverScenarioTest {
     private static void failRequests(
             ClusterSimulation run, List<String> hosts, String keyPart, ObjectStoreException.Kind kind) {
         injectStoreFault(run, hosts, keyPart, new StoreFault.Fail(kind));
+    }
+
+    private static List<String> listFailedNodes(ClusterSimulation run) {
+        List<String> nodeIds = new ArrayList<>();
+        run.getScheduler()
+                .await(run.getWorkload()
+                        .startOperatorTask((client, scheduler) -> scheduler
+                                .await(client.getAdmin().getTopology())
+                                .getFailedNodesList()
+                                .forEach(node -> nodeIds.add(node.getNodeId()))));
+        return nodeIds;
     }
 
     private static boolean hasExclusionForWrongReads(ClusterSimulation run) {

@@ -109,6 +109,10 @@ final class SimulatedNode {
         return assembly.getFailure();
     }
 
+    boolean isReady() {
+        return assembly.isReady();
+    }
+
     boolean isRunning() {
         return !endpoint.process().isKilled();
     }
