@@ -3,6 +3,7 @@ package io.epochstore.core.witness;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.log.FenceLease;
+import io.epochstore.core.format.log.WitnessResult;
 import io.epochstore.runtime.Scheduler;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,8 +21,8 @@ public interface ContainerWitness {
         }
 
         @Override
-        public CompletableFuture<Void> recordPosition(TakeoverHint position) {
-            return CompletableFuture.completedFuture(null);
+        public CompletableFuture<WitnessResult> recordPosition(TakeoverHint position) {
+            return CompletableFuture.completedFuture(WitnessResult.ACCEPTED);
         }
 
         @Override
@@ -54,7 +55,7 @@ public interface ContainerWitness {
      * @return completes when the owner may acknowledge those slots: once a request that began after this call has recorded them, or once a fresh request to the
      *     witness has failed. Fails with {@link FencedException} if the epoch is revoked or has another claimant
      */
-    CompletableFuture<Void> recordPosition(TakeoverHint position);
+    CompletableFuture<WitnessResult> recordPosition(TakeoverHint position);
 
     /**
      * Returns the number of the current period in which the witness has answered every request and kept its connection, or {@link

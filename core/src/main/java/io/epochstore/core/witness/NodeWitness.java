@@ -1,6 +1,7 @@
 package io.epochstore.core.witness;
 
 import io.epochstore.core.api.TakeoverHint;
+import io.epochstore.core.format.log.WitnessResult;
 import io.epochstore.core.witness.WitnessStore.Register;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
@@ -85,7 +86,7 @@ public final class NodeWitness implements Witness, AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<Void> recordPosition(TakeoverHint position) {
+        public CompletableFuture<WitnessResult> recordPosition(TakeoverHint position) {
             return writer.recordPosition(containerId, restoreCount, position);
         }
 

@@ -3,6 +3,7 @@ package io.epochstore.core.witness;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.FencedException;
+import io.epochstore.core.format.log.WitnessResult;
 import io.epochstore.core.witness.WitnessStore.Register;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * adds the completions of their futures to a list, which the caller runs without its lock.
  */
 final class OwnedPosition {
-    private record Waiter(long serial, WitnessRecord required, CompletableFuture<Void> result) {}
+    private record Waiter(long serial, WitnessRecord required, CompletableFuture<WitnessResult> result) {}
 
     private final int containerId;
     private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -74,7 +75,10 @@ final class OwnedPosition {
 
     /** See {@link ContainerWitness#recordPosition}. A later claim replaces the current one. */
     void requestWrite(
-            long restoreCount, TakeoverHint position, CompletableFuture<Void> result, List<Runnable> completions) {
+            long restoreCount,
+            TakeoverHint position,
+            CompletableFuture<WitnessResult> result,
+            List<Runnable> completions) {
         boolean sameClaim = position.hasSameClaim(requested.position());
         if (restoreCount != requested.restoreCount()
                 || (sameClaim ? rejected : !requested.accepts(restoreCount, position))) {
@@ -91,12 +95,12 @@ final class OwnedPosition {
     }
 
     /** Releases the requests up to {@code serial}, and returns their number. */
-    int releaseWaiters(long serial, List<Runnable> completions) {
+    int releaseWaiters(long serial, WitnessResult outcome, List<Runnable> completions) {
         int releasedCount = 0;
         while (!waiters.isEmpty() && waiters.element().serial() <= serial) {
             Waiter waiter = waiters.remove();
             acknowledged = waiter.required();
-            completions.add(() -> waiter.result().complete(null));
+            completions.add(() -> waiter.result().complete(outcome));
             releasedCount++;
         }
         return releasedCount;

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.log.FenceLease;
+import io.epochstore.core.format.log.WitnessResult;
 import io.epochstore.core.witness.WitnessStore.Register;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
@@ -95,8 +96,8 @@ final class PositionWriter {
     }
 
     /** See {@link ContainerWitness#recordPosition}. */
-    CompletableFuture<Void> recordPosition(int containerId, long restoreCount, TakeoverHint position) {
-        var result = new CompletableFuture<Void>();
+    CompletableFuture<WitnessResult> recordPosition(int containerId, long restoreCount, TakeoverHint position) {
+        var result = new CompletableFuture<WitnessResult>();
         long startNanos = environment.clock().nanoTime();
         Futures.addListener(result, () -> recordWait(environment.clock().nanoTime() - startNanos));
         runLocked(completions -> {
@@ -173,7 +174,7 @@ final class PositionWriter {
             LOG.warn("The witness in ZooKeeper does not answer. Commits are acknowledged now, and recorded later");
         }
         for (OwnedPosition owned : candidates) {
-            fallbackCount += owned.releaseWaiters(owned.getRequestSerial(), completions);
+            fallbackCount += owned.releaseWaiters(owned.getRequestSerial(), WitnessResult.UNAVAILABLE, completions);
         }
     }
 
@@ -300,7 +301,7 @@ final class PositionWriter {
                 OwnedPosition owned = update.write().owned();
                 if (written) {
                     owned.setCachedRegister(update.changes() ? update.next().withNextVersion() : update.next());
-                    var _ = owned.releaseWaiters(update.write().serial(), completions);
+                    var _ = owned.releaseWaiters(update.write().serial(), WitnessResult.ACCEPTED, completions);
                 } else {
                     scheduleWrite(owned);
                 }

@@ -101,9 +101,9 @@ class NodeWitnessTest {
             fixture.recordPosition(fixture.owner, createPosition(1, 1));
             var registers = fixture.registers.takeSnapshot();
             fixture.sleepMillis(200);
-            CompletableFuture<Void> first = fixture.owner.recordPosition(createPosition(1, 1));
+            CompletableFuture<?> first = fixture.owner.recordPosition(createPosition(1, 1));
             fixture.scheduler.sleep(Duration.ofNanos(50_000));
-            CompletableFuture<Void> second = fixture.owner.recordPosition(createPosition(1, 1));
+            CompletableFuture<?> second = fixture.owner.recordPosition(createPosition(1, 1));
 
             fixture.scheduler.await(first);
             assertThat(fixture.registers.takeSnapshot()).isEqualTo(registers);
@@ -133,7 +133,7 @@ class NodeWitnessTest {
             fixture.recordPosition(neighbor, createPosition(1, 1));
             var _ = fixture.contender.revokeEpoch(1, fixture.scheduler);
 
-            CompletableFuture<Void> revoked = fixture.owner.recordPosition(createPosition(1, 2));
+            CompletableFuture<?> revoked = fixture.owner.recordPosition(createPosition(1, 2));
             fixture.recordPosition(neighbor, createPosition(1, 2));
 
             assertThat(revoked).isCompletedExceptionally();
@@ -146,7 +146,7 @@ class NodeWitnessTest {
     void writeRateAndPositionAgeDoNotDependOnTheContainerCount() {
         runScenario(fixture -> {
             fixture.registers.setWriteInterval(Duration.ofMillis(20));
-            List<CompletableFuture<Void>> commits = new ArrayList<>();
+            List<CompletableFuture<?>> commits = new ArrayList<>();
             for (int offset = 1; offset <= 200; offset++) {
                 for (int containerId = offset % 10; containerId < 1000; containerId += 10) {
                     commits.add(fixture.ownerNode.openContainer(containerId).recordPosition(createPosition(1, offset)));
@@ -170,7 +170,7 @@ class NodeWitnessTest {
             fixture.recordPosition(fixture.owner, createPosition(1, 1));
             fixture.registers.setCondition(outage);
 
-            CompletableFuture<Void> first = fixture.owner.recordPosition(createPosition(1, 2));
+            CompletableFuture<?> first = fixture.owner.recordPosition(createPosition(1, 2));
             assertThat(first).isNotDone();
             fixture.sleepMillis(outage == Condition.HANGING ? 510 : 10);
             assertThat(first).isCompleted();
@@ -208,7 +208,7 @@ class NodeWitnessTest {
             fixture.registers.setCondition(Condition.REFUSING);
             fixture.ownerProcess.resume();
 
-            CompletableFuture<Void> commit = fixture.owner.recordPosition(createPosition(1, 2));
+            CompletableFuture<?> commit = fixture.owner.recordPosition(createPosition(1, 2));
             fixture.sleepMillis(2000);
             fixture.registers.setCondition(Condition.AVAILABLE);
             fixture.sleepMillis(200);
@@ -226,7 +226,7 @@ class NodeWitnessTest {
             fixture.sleepMillis(10_000);
             fixture.ownerProcess.resume();
 
-            CompletableFuture<Void> commit = fixture.owner.recordPosition(createPosition(1, 2));
+            CompletableFuture<?> commit = fixture.owner.recordPosition(createPosition(1, 2));
 
             assertThat(commit).isNotDone();
             fixture.sleepMillis(4100);

@@ -43,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A bucket may lose a copy or a seal unnoticed, so two majorities need not share a bucket that still has either. A chunk
  * therefore needs a copy in each bucket, or else a majority and a journal record with the committed
- * offset. Every chunk then waits for {@link Source#witnessSlots}.
+ * offset. Every chunk then waits for {@link Source#witnessSlots}. While the witness is unavailable, a chunk with one copy needs
+ * that journal record too, since nothing else would show its loss.
  */
 public final class EpochLog implements AutoCloseable {
     /** Supplies chunks and receives their outcomes, on the log's executor. Any method may call the log. */
@@ -76,8 +77,8 @@ public final class EpochLog implements AutoCloseable {
          * Records outside the store that all slots below {@code endOffset} are stored and confirmed. They commit when the result
          * completes. It fails with {@link FencedException} if a contender has revoked the epoch.
          */
-        default CompletableFuture<Void> witnessSlots(long endOffset) {
-            return CompletableFuture.completedFuture(null);
+        default CompletableFuture<WitnessResult> witnessSlots(long endOffset) {
+            return CompletableFuture.completedFuture(WitnessResult.ACCEPTED);
         }
 
         /** Returns the next committed chunk to the source, which must close it. */
@@ -170,6 +171,9 @@ public final class EpochLog implements AutoCloseable {
     // The same for the witness.
     private long witnessingOffset;
     private long witnessedOffset;
+
+    /** Like {@link #witnessedOffset}, without the requests for which the witness was unavailable. */
+    private long acceptedOffset;
 
     /** Whether the latest chunk has committed without its last copy, so that the next ones do not wait for theirs. */
     private boolean isLastCopyLate;
@@ -477,13 +481,22 @@ public final class EpochLog implements AutoCloseable {
                 || (isComplete(pending) && (buckets.size() > 1 || offset < confirmedOffset + Format.LOG_WINDOW));
     }
 
+    /** Returns whether the witness was skipped for the only copy of {@code pending}, and no journal record covers it yet. */
+    private boolean isLossUndetectable(PendingChunk pending) {
+        long offset = pending.key.offset();
+        return buckets.size() == 1 && offset < witnessedOffset && offset >= Math.max(acceptedOffset, confirmedOffset);
+    }
+
     private void commitStoredChunks() {
         if (closed) {
             return;
         }
         witnessConfirmedSlots();
         revokeOutdatedLeases();
-        while (!window.isEmpty() && committedOffset < witnessedOffset && isConfirmed(window.getFirst())) {
+        while (!window.isEmpty()
+                && committedOffset < witnessedOffset
+                && isConfirmed(window.getFirst())
+                && !isLossUndetectable(window.getFirst())) {
             PendingChunk pending = window.removeFirst();
             committedOffset++;
             isLastCopyLate = !isComplete(pending);
@@ -509,11 +522,18 @@ public final class EpochLog implements AutoCloseable {
             return;
         }
         witnessingOffset = endOffset;
-        CompletableFuture<Void> witnessed = source.witnessSlots(endOffset);
+        CompletableFuture<WitnessResult> witnessed = source.witnessSlots(endOffset);
         if (witnessed.state() == Future.State.SUCCESS) {
-            witnessedOffset = endOffset;
+            recordWitnessResult(endOffset, witnessed.resultNow());
         } else {
-            commitAfter(witnessed, () -> witnessedOffset = Math.max(witnessedOffset, endOffset));
+            commitAfter(witnessed, () -> recordWitnessResult(endOffset, witnessed.resultNow()));
+        }
+    }
+
+    private void recordWitnessResult(long endOffset, WitnessResult result) {
+        witnessedOffset = Math.max(witnessedOffset, endOffset);
+        if (result == WitnessResult.ACCEPTED) {
+            acceptedOffset = Math.max(acceptedOffset, endOffset);
         }
     }
 
@@ -530,7 +550,7 @@ public final class EpochLog implements AutoCloseable {
         return committedOffset + window.size();
     }
 
-    private void commitAfter(CompletableFuture<Void> step, Runnable recordResult) {
+    private void commitAfter(CompletableFuture<?> step, Runnable recordResult) {
         Futures.addCallback(
                 step,
                 _ -> executor.execute(() -> {
@@ -550,7 +570,7 @@ public final class EpochLog implements AutoCloseable {
     private boolean needsJournalRecord(PendingChunk pending) {
         return (pending.needsConfirmation || buckets.size() == 1)
                 && pending.key.offset() >= confirmingOffset
-                && !isConfirmed(pending);
+                && (!isConfirmed(pending) || isLossUndetectable(pending));
     }
 
     /** Commits a journal record after which no contender ends the log below {@code endOffset}. */

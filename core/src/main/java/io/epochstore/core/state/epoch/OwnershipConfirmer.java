@@ -63,7 +63,7 @@ public final class OwnershipConfirmer {
     private @Nullable PendingRead deferredReads;
 
     /** {@code witnessClaim} starts a check of this epoch in the witness, which fails if the epoch is revoked. */
-    public OwnershipConfirmer(EpochContext context, Supplier<CompletableFuture<Void>> witnessClaim) {
+    public OwnershipConfirmer(EpochContext context, Supplier<CompletableFuture<?>> witnessClaim) {
         this.context = context;
         this.prober = new OwnershipProber(context, witnessClaim);
     }

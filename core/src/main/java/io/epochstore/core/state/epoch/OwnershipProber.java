@@ -20,7 +20,7 @@ final class OwnershipProber {
     private static final int MAX_CONCURRENT_PROBES = 2;
 
     private final EpochContext context;
-    private final Supplier<CompletableFuture<Void>> witnessClaim;
+    private final Supplier<CompletableFuture<?>> witnessClaim;
 
     @GuardedBy("this")
     private @Nullable CompletableFuture<Void> nextProbe;
@@ -28,7 +28,7 @@ final class OwnershipProber {
     @GuardedBy("this")
     private int taskCount;
 
-    OwnershipProber(EpochContext context, Supplier<CompletableFuture<Void>> witnessClaim) {
+    OwnershipProber(EpochContext context, Supplier<CompletableFuture<?>> witnessClaim) {
         this.witnessClaim = witnessClaim;
         this.context = context;
     }
@@ -53,7 +53,7 @@ final class OwnershipProber {
 
     private void runProbes() {
         for (var probe = takeNext(); probe != null; probe = takeNext()) {
-            CompletableFuture<Void> witnessed = witnessClaim.get();
+            CompletableFuture<?> witnessed = witnessClaim.get();
             List<ChunkKey> keys = context.store().listSuccessorProbes(context.epoch());
             Parallel.forEach(context.getScheduler(), "probe-ownership", keys.size(), keys, this::throwIfPresent);
             context.getScheduler().await(witnessed);

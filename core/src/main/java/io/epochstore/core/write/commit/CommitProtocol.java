@@ -6,6 +6,7 @@ import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.EpochLog;
+import io.epochstore.core.format.log.WitnessResult;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.witness.ContainerWitness;
 import java.time.Duration;
@@ -35,12 +36,12 @@ public record CommitProtocol(
     }
 
     /** See {@link EpochLog.Source#witnessSlots}. */
-    CompletableFuture<Void> witnessSlots(long endOffset) {
+    CompletableFuture<WitnessResult> witnessSlots(long endOffset) {
         return witness.recordPosition(new TakeoverHint(context.epoch(), 0, endOffset, attemptId));
     }
 
     /** Confirms that the witness has no revocation of this epoch and no later claim, whose record the store may have lost. */
-    public CompletableFuture<Void> witnessClaim() {
+    public CompletableFuture<WitnessResult> witnessClaim() {
         return witnessSlots(0);
     }
 }

@@ -11,6 +11,7 @@ import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.core.format.log.LogBatch;
 import io.epochstore.core.format.log.LogChunk;
 import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.log.WitnessResult;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OneShotTimer;
 import io.epochstore.core.state.epoch.OwnershipConfirmer;
@@ -344,7 +345,7 @@ public final class GroupCommit implements EpochLog.Source {
     }
 
     @Override
-    public CompletableFuture<Void> witnessSlots(long endOffset) {
+    public CompletableFuture<WitnessResult> witnessSlots(long endOffset) {
         return protocol.witnessSlots(endOffset);
     }
 

@@ -54,7 +54,7 @@ class FenceLeaseTest {
     }
 
     @Test
-    void commitTakesOneRoundTripWithTheWitnessAndTwoWithoutIt() {
+    void commitTakesOneRoundTripWithTheWitnessAndFourWithoutIt() {
         runScenario(cluster -> {
             cluster.store.setLatencyModel(_ -> Duration.ofMillis(40));
             SimulatedWitness witness = cluster.useWitness();
@@ -66,11 +66,12 @@ class FenceLeaseTest {
             assertThat(measureAppends(cluster, owner, writer, 1)).isLessThan(Duration.ofMillis(70));
             assertThat(readCount.get()).isLessThan(APPEND_COUNT + 10);
 
+            // The chunk and its journal record each need a PUT and a probe, of two fences and of one.
             witness.setCondition(SimulatedWitness.Condition.REFUSING);
             readCount.set(0);
             assertThat(measureAppends(cluster, owner, writer, 1 + APPEND_COUNT))
-                    .isBetween(Duration.ofMillis(80), Duration.ofMillis(90));
-            assertThat(readCount.get()).isBetween(2 * APPEND_COUNT, 2 * APPEND_COUNT + 15);
+                    .isBetween(Duration.ofMillis(160), Duration.ofMillis(170));
+            assertThat(readCount.get()).isBetween(3 * APPEND_COUNT, 3 * APPEND_COUNT + 15);
         });
     }
 

@@ -13,12 +13,14 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.witness.SimulatedWitness;
 import io.epochstore.core.witness.SimulatedWitness.Condition;
+import io.epochstore.simulator.SimulatedProcess;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Losses of objects that only the witness exposes. No takeover gets a hint. */
@@ -61,6 +63,29 @@ class WitnessedTakeoverTest {
             cluster.getObjects().putAll(complete);
             cluster.sleepMillis(20_000);
             assertThat(cluster.readAll(next, writer)).isEqualTo("x");
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REFUSING", "HANGING"})
+    void lossOfTheLastChunkStopsTheTakeoverAlthoughTheWitnessWasUnavailable(SimulatedWitness.Condition condition) {
+        runScenario(cluster -> {
+            SimulatedWitness witness = cluster.useWitness();
+            SimulatedProcess process = cluster.simulation.startProcess("owner");
+            Container owner = cluster.openContainer(process);
+            Writer writer = cluster.createSegment(owner, "a");
+            cluster.sleepMillis(1000);
+            var registers = witness.takeSnapshot();
+            witness.setCondition(condition);
+            cluster.append(owner, writer.newAppend(1, "x"));
+            process.pause();
+            witness.setCondition(SimulatedWitness.Condition.AVAILABLE);
+            cluster.sleepMillis(1000);
+            witness.restoreSnapshot(registers);
+            assertThat(cluster.getObjects().remove("c3/E1/log/O2")).isNotNull();
+
+            assertDamaged(cluster, startTakeover(cluster, "next"), "c3/E1/log/O2");
+            process.resume();
         });
     }
 

@@ -192,7 +192,12 @@ final class LossFaults {
                                     .format())));
         }
         cluster.restartNode(owner.node());
-        boolean isWitnessed = cluster.getWitnessFaults().isReliable();
+        // A journal record replaces an unavailable witness for a chunk with one copy.
+        boolean hasOneCopy = cluster.findFirstVersion(containerId, position.epoch())
+                .filter(epoch -> epoch.listLogCopies(0).size() == 1)
+                .isPresent();
+        boolean isWitnessed = cluster.getWitnessFaults().isReliable()
+                || (!wholeEpoch && hasOneCopy && cluster.getWitnessFaults().tryKeepData());
         run.history().countIf(isWitnessed, RarePath.LOSS_KNOWN_ONLY_TO_WITNESS);
         cluster.getLostObjects().loseTail(containerId, isWitnessed ? TakeoverHint.NONE : position, keys);
         return true;

@@ -22,6 +22,8 @@ final class WitnessFaults {
     private final boolean present;
     private final boolean reliable;
     private Map<Integer, Register> backup = Map.of();
+    private boolean hasLostData;
+    private boolean keepsData;
 
     WitnessFaults(RandomChoices choices) {
         this.choices = choices;
@@ -38,6 +40,12 @@ final class WitnessFaults {
         return reliable;
     }
 
+    /** Returns whether a witness exists and has never lost data. If so, it loses none from now on. */
+    boolean tryKeepData() {
+        keepsData = present && !hasLostData;
+        return keepsData;
+    }
+
     void runStep(History history) {
         if (!present || reliable || !choices.drawOneIn(STEPS_PER_FAULT)) {
             return;
@@ -46,7 +54,8 @@ final class WitnessFaults {
                 choices.drawOneIn(2) ? Condition.AVAILABLE : choices.drawElement(List.of(Condition.values()));
         witness.setCondition(condition);
         history.countIf(condition != Condition.AVAILABLE, RarePath.WITNESS_UNAVAILABLE);
-        if (choices.drawOneIn(4)) {
+        if (choices.drawOneIn(4) && !keepsData) {
+            hasLostData = true;
             history.getRarePaths().add(RarePath.WITNESS_ROLLED_BACK);
             witness.restoreSnapshot(backup);
         } else if (choices.drawOneIn(2)) {
