@@ -145,7 +145,7 @@ final class NodeCommand implements Callable<Integer> {
             settings.formatSettings().forEach(command.commandLine().getOut()::println);
             return 0;
         }
-        NonBlockingOutputStream.wrapStandardError();
+        LogLineStream.wrapStandardError();
         Environment environment = SystemEnvironment.create();
         var allocator = new RegionAllocator(PlatformDependent.maxDirectMemory(), ByteBufAllocator.DEFAULT);
         CompletableFuture<Void> pretouched = CompletableFuture.runAsync(allocator::pretouchRegion);

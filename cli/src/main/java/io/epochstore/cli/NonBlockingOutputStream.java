@@ -33,11 +33,6 @@ final class NonBlockingOutputStream extends OutputStream {
         this.destination = destination;
     }
 
-    /** Applies to the loggers too, which read {@link System#err} for each line. */
-    static void wrapStandardError() {
-        System.setErr(new PrintStream(new NonBlockingOutputStream(System.err), false, System.err.charset()));
-    }
-
     @Override
     public void write(int value) {
         write(new byte[] {(byte) value}, 0, 1);

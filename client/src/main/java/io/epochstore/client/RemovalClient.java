@@ -245,7 +245,7 @@ public final class RemovalClient {
     private Stream<SegmentInfo> listExisting(SegmentSelector selector) {
         try {
             return selector.isPrefix()
-                    ? client.listSegments(selector.name())
+                    ? client.listSegments(selector.name()).filter(segment -> selector.selects(segment.name()))
                     : Stream.of(calls.awaitResult(client.getSegmentInfo(selector.name())));
         } catch (RequestRefusedException refusal) {
             if (refusal.getReason() != ErrorReason.SEGMENT_NOT_FOUND) {

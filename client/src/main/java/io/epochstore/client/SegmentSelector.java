@@ -2,8 +2,13 @@ package io.epochstore.client;
 
 import io.epochstore.client.route.OwnerCalls;
 
-/** Selects the segments that have {@code name} or, if {@code isPrefix}, whose names start with it. */
+/**
+ * Selects the segments that have {@code name} or, if {@code isPrefix}, whose names start with it. A prefix selects the names under
+ * {@code kafka-internal/}, which hold Kafka's catalog and groups, only if it starts with that itself.
+ */
 public record SegmentSelector(String name, boolean isPrefix) {
+    private static final String INTERNAL_PREFIX = "kafka-internal/";
+
     public SegmentSelector {
         OwnerCalls.checkEncodable("name", name);
     }
@@ -17,6 +22,9 @@ public record SegmentSelector(String name, boolean isPrefix) {
     }
 
     public boolean selects(String segmentName) {
-        return isPrefix ? segmentName.startsWith(name) : segmentName.equals(name);
+        return isPrefix
+                ? segmentName.startsWith(name)
+                        && segmentName.startsWith(INTERNAL_PREFIX) == name.startsWith(INTERNAL_PREFIX)
+                : segmentName.equals(name);
     }
 }

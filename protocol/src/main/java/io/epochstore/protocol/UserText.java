@@ -9,9 +9,14 @@ public final class UserText {
 
     /** Returns {@code text} as one line of bounded length, in which control characters are escaped. */
     public static String sanitizeText(String text) {
+        return sanitizeText(text, MAX_LENGTH);
+    }
+
+    /** Like {@link #sanitizeText(String)}, but cuts the line after about {@code maxLength} characters. */
+    public static String sanitizeText(String text, int maxLength) {
         var line = new StringBuilder();
         int index = 0;
-        while (index < text.length() && line.length() < MAX_LENGTH) {
+        while (index < text.length() && line.length() < maxLength) {
             int codePoint = text.codePointAt(index);
             index += Character.charCount(codePoint);
             switch (Character.getType(codePoint)) {

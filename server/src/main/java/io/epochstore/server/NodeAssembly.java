@@ -150,10 +150,10 @@ public final class NodeAssembly {
                 clientActivity::recordDirectAppend);
         this.frameMethods = segmentService.getFrameMethods();
         this.appendMethod = segmentService.getAppendMethod();
-        UnaryOperator<BindableService> exposeService =
-                service -> forwarder.enableForwarding(AuditInterceptor.enableAuditing(service));
+        UnaryOperator<BindableService> exposeService = service -> forwarder.enableForwarding(
+                () -> ServerInterceptors.intercept(service, new CallReceipts.Interceptor(), new AuditInterceptor()));
         this.services = List.of(
-                exposeService.apply(() -> ServerInterceptors.intercept(segmentService, new CallReceipts.Interceptor())),
+                exposeService.apply(segmentService),
                 exposeService.apply(adminService),
                 exposeService.apply(new PinService(router)),
                 exposeService.apply(new ProtectionService(router)),

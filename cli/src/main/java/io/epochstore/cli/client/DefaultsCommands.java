@@ -11,20 +11,29 @@ import io.epochstore.cli.output.TextTable;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.RuleClient;
+import io.epochstore.client.SegmentSelector;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The {@code defaults} subcommands. */
 @Command(
         name = "defaults",
         description = "Manage the default retention of prefixes, and the expiry of their empty segments.")
 public final class DefaultsCommands {
+    @Spec
+    private CommandSpec command;
+
     /** The prefix whose defaults a command changes. */
     static final class Selection {
         @Parameters(
@@ -47,24 +56,55 @@ public final class DefaultsCommands {
     @Command(
             name = "set",
             description =
-                    "Replace the defaults of a prefix. The limits apply to segments that are created without any from now on.")
+                    "Change the given defaults of a prefix, and keep its others. The limits apply to segments that are created without any from now on.")
     void setDefaults(
             @Mixin Selection selection,
             @Mixin RetentionOptions retention,
+            @Option(names = "--keep-all", description = "Remove the limits that are not given.") boolean keepAll,
             @Option(
                             names = "--delete-empty",
+                            negatable = true,
                             description = "Delete each sealed segment, existing or future, once it retains no byte.")
-                    boolean deletesEmptySegments,
+                    @Nullable
+                    Boolean deletesEmptySegments,
             @Mixin ConnectionOptions connection,
             @Mixin ResultPrinter printer) {
         String prefix = selection.resolvePrefix();
-        var defaults = new RuleClient.Defaults(
-                prefix, retention.applyLimits(RetentionPolicy.KEEP_ALL), deletesEmptySegments, List.of());
+        UnaryOperator<RuleClient.Defaults> applyOptions = base -> new RuleClient.Defaults(
+                prefix,
+                retention.applyLimits(keepAll ? RetentionPolicy.KEEP_ALL : base.retention()),
+                Objects.requireNonNullElse(deletesEmptySegments, base.deletesEmptySegments()),
+                List.of());
         try (EpochstoreClient client = connection.connectClient()) {
+            List<RuleClient.Defaults> all = client.getRules().listDefaults().join();
+            // An interrupted change leaves several values. Its repetition gives the same result for each.
+            List<RuleClient.Defaults> results = all.stream()
+                    .filter(current -> current.prefix().equals(prefix))
+                    .map(applyOptions)
+                    .distinct()
+                    .toList();
+            if (results.size() > 1) {
+                throw new CommandFailedException(
+                        ExitCodes.CONFLICT,
+                        "the containers have different defaults for prefix '%s'; see 'defaults list', and give each option that differs"
+                                .formatted(prefix));
+            }
+            RuleClient.Defaults defaults = results.isEmpty()
+                    ? applyOptions.apply(new RuleClient.Defaults(prefix, RetentionPolicy.KEEP_ALL, false, List.of()))
+                    : results.getFirst();
             client.getRules()
-                    .setDefaults(prefix, defaults.retention(), deletesEmptySegments)
+                    .setDefaults(prefix, defaults.retention(), defaults.deletesEmptySegments())
                     .join();
             printer.printResult(defaults, formatDefaults(List.of(defaults)));
+            all.stream()
+                    .filter(outer -> !outer.prefix().equals(prefix)
+                            && SegmentSelector.ofPrefix(outer.prefix()).selects(prefix))
+                    .max(Comparator.comparingInt(outer -> outer.prefix().length()))
+                    .ifPresent(outer -> command.commandLine()
+                            .getErr()
+                            .printf(
+                                    "Under '%s', these defaults replace those of the shorter prefix:%n%s%n",
+                                    prefix, formatDefaults(List.of(outer))));
         }
     }
 

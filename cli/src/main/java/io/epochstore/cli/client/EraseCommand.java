@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import io.epochstore.cli.output.CommandFailedException;
+import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ProgressReporter;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.cli.recovery.BackupSearch;
@@ -69,6 +71,8 @@ public final class EraseCommand implements Runnable {
         try (EpochstoreClient client =
                 connection.connectClient(config -> config.setMaintenanceTimeout(SCRUB_TIMEOUT))) {
             RemovalClient.ErasurePlan plan = client.getRemovals().planErasure(selectors);
+            List<UnmatchedSelector> unmatched = UnmatchedSelector.findUnmatched(client, selectors, plan);
+            unmatched.forEach(selector -> command.commandLine().getErr().println(selector.formatMessage()));
             String effect = "%s segments with %s bytes"
                     .formatted(
                             plan.segments().size(),
@@ -97,13 +101,29 @@ public final class EraseCommand implements Runnable {
                             name -> selectors.stream().anyMatch(selector -> selector.selects(name)))));
             printer.printResult(
                     ImmutableMap.of(
-                            "erased", !confirmation.isDryRun(), "segments", plan.segments(), "backups", backups),
-                    formatResult(plan, effect, backups));
+                            "erased",
+                            !confirmation.isDryRun(),
+                            "segments",
+                            plan.segments(),
+                            "unmatched",
+                            unmatched,
+                            "backups",
+                            backups),
+                    formatResult(plan, effect, unmatched.size(), backups));
+            // Without a similar name, this may be the repetition of an interrupted erasure, which must succeed.
+            if (unmatched.stream().anyMatch(selector -> selector.similarName() != null)) {
+                throw new CommandFailedException(
+                        ExitCodes.NOT_FOUND,
+                        "an argument selects nothing, and a segment with a similar name remains; correct the argument, and erase again");
+            }
         }
     }
 
     private String formatResult(
-            RemovalClient.ErasurePlan plan, String effect, Map<String, BackupSearch.Result> backups) {
+            RemovalClient.ErasurePlan plan,
+            String effect,
+            int unmatchedCount,
+            Map<String, BackupSearch.Result> backups) {
         List<String> lines = new ArrayList<>();
         plan.segments()
                 .forEach(segment -> lines.add(
@@ -112,6 +132,10 @@ public final class EraseCommand implements Runnable {
                 confirmation.isDryRun()
                         ? "Would erase " + effect
                         : "Erased " + effect + ". No object of the store holds them, or an earlier selected segment");
+        if (unmatchedCount > 0) {
+            lines.add(unmatchedCount
+                    + " arguments select no segment: they are misspelled, or their segments were already removed");
+        }
         if (backups.isEmpty()) {
             lines.add("Backups and replicas keep their copies. Pass --repository to name them");
         }

@@ -170,7 +170,7 @@ public final class HoldCommands {
 
     private static long countSegments(EpochstoreClient client, SegmentSelector selector) {
         if (selector.isPrefix()) {
-            return client.listSegments(selector.name()).count();
+            return SelectedSegments.listSelected(client, selector.name()).count();
         }
         try {
             client.getSegmentInfo(selector.name()).join();

@@ -7,11 +7,12 @@ import io.epochstore.cli.output.FailureTally;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentInfo;
-import io.epochstore.core.api.SegmentRule;
+import io.epochstore.client.SegmentSelector;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
@@ -63,7 +64,8 @@ final class SelectedSegments {
         try (EpochstoreClient client = connection.connectClient()) {
             List<SegmentInfo> segments = switch (names) {
                 case SegmentSelection.One one -> List.of(expectedId.getInfo(client, one.name()));
-                case SegmentSelection.Prefix prefix -> listSelected(client, prefix.prefix());
+                case SegmentSelection.Prefix prefix ->
+                    listSelected(client, prefix.prefix()).toList();
                 case SegmentSelection.Many many ->
                     run.collectResults("Looking up", many.names(), name -> name, client::getSegmentInfo);
             };
@@ -76,11 +78,8 @@ final class SelectedSegments {
         failures.throwIfFailed();
     }
 
-    /** Selects as a hold does. Otherwise {@code --all} would delete the catalog of a held topic, or expire the offsets of groups. */
-    private static List<SegmentInfo> listSelected(EpochstoreClient client, String prefix) {
-        var key = new SegmentRule.Key("", prefix, /* isPrefix= */ true);
-        return client.listSegments(prefix)
-                .filter(segment -> key.selects(segment.name()))
-                .toList();
+    static Stream<SegmentInfo> listSelected(EpochstoreClient client, String prefix) {
+        SegmentSelector selector = SegmentSelector.ofPrefix(prefix);
+        return client.listSegments(prefix).filter(segment -> selector.selects(segment.name()));
     }
 }

@@ -227,6 +227,7 @@ class KafkaSecurityTest {
                     .all()
                     .get();
             admin.deleteTopics(List.of(topic)).all().get();
+            operator.produceRecords(List.of(new TopicPartition("automatic", 0)), 1);
         }
 
         var log = new StringBuilder();
@@ -237,6 +238,7 @@ class KafkaSecurityTest {
         }
         for (String line : List.of(
                 "CreateTopics request=.*" + topic,
+                "Metadata request=.*automatic",
                 "CreatePartitions request=.*count=9",
                 "IncrementalAlterConfigs request=.*retention.ms.*1234",
                 "DeleteTopics request=.*" + topic,

@@ -135,7 +135,7 @@ record MetadataHandler(BrokerContext context) {
             return createItem(context.topics()
                     .findLatest(name, deadline)
                     .or(() -> mayCreate && request.hasPermission(Permission.WRITE, Topic.getGrantPrefix(name))
-                            ? createTopic(name, deadline)
+                            ? createTopic(request, name, deadline)
                             : Optional.empty())
                     .orElseThrow(() -> TopicCatalog.newUnknownTopic(name)));
         } catch (RuntimeException failure) {
@@ -151,10 +151,13 @@ record MetadataHandler(BrokerContext context) {
         }
     }
 
-    private Optional<Topic> createTopic(String name, Deadline deadline) {
+    private Optional<Topic> createTopic(Request request, String name, Deadline deadline) {
         try {
-            return Optional.of(context.catalog()
-                    .createTopic(name, TopicAdminHandler.DEFAULT_PARTITION_COUNT, TopicConfig.DEFAULT, deadline));
+            return Optional.of(request.runAudited(
+                    name,
+                    () -> context.catalog()
+                            .createTopic(
+                                    name, TopicAdminHandler.DEFAULT_PARTITION_COUNT, TopicConfig.DEFAULT, deadline)));
         } catch (TopicExistsException _) {
             return context.catalog().findTopic(name, deadline);
         }

@@ -2,6 +2,7 @@ package io.epochstore.server.listener;
 
 import static io.epochstore.protocol.UserText.sanitizeText;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.TextFormat;
 import java.net.SocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 public final class AuditLog {
     private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
     private static final AtomicLong LAST_CALL_ID = new AtomicLong();
+
+    /** A longer request continues on further lines. */
+    private static final int MAX_PART_LENGTH = 4000;
 
     private final String caller;
 
@@ -45,7 +49,11 @@ public final class AuditLog {
     /** Any text of the caller within {@code arguments} must be {@linkplain #quoteText quoted}. */
     public Call recordCall(String methodName, String arguments) {
         String description = "call=%s %s method=%s".formatted(LAST_CALL_ID.incrementAndGet(), caller, methodName);
-        LOG.info("{} request={{}}", description, sanitizeText(arguments));
+        String field = "request";
+        for (String part : Splitter.fixedLength(MAX_PART_LENGTH).split(sanitizeText(arguments, Integer.MAX_VALUE))) {
+            LOG.info("{} {}={{}}", description, field, part);
+            field = "request_continued";
+        }
         return new Call(description);
     }
 }

@@ -35,9 +35,9 @@ public enum Table {
 
     /** An index of the retention queue by segment, without the entries that are due immediately. */
     RETENTION_TIMES(15),
-    ATTRIBUTES(16),
+    ATTRIBUTES(UserTextRange.ATTRIBUTE_PREFIX),
     /** An index of the attributes that expire, by expiry offset. It may list one that has since been replaced or deleted. */
-    ATTRIBUTE_EXPIRIES(17),
+    ATTRIBUTE_EXPIRIES(UserTextRange.ATTRIBUTE_EXPIRY_PREFIX),
     /** Keyed by a number, because a key can become a bound in a permanent epoch record, where a name could not be erased. */
     RULES(35),
     /** An index of the segments that have a grace period, with the earliest time at which their first one ends. */

@@ -37,8 +37,10 @@ final class BlockIndex {
 
     static BlockIndex decode(TableChunkDescriptor chunk, BinaryReader reader) {
         BlockIndex index = decode(chunk.key(), chunk.sizeBytes() - chunk.indexSizeBytes(), reader);
+        // Before format 9, bounds among attributes were exact.
         reader.check(
-                Arrays.equals(UserTextRange.widenUpperBound(index.getLastKey()), chunk.lastKey()),
+                Arrays.equals(UserTextRange.widenUpperBound(index.getLastKey()), chunk.lastKey())
+                        || Arrays.equals(index.getLastKey(), chunk.lastKey()),
                 "the last key of the index does not match descriptor %s",
                 chunk);
         return index;

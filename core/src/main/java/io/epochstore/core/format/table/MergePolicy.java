@@ -133,7 +133,8 @@ final class MergePolicy {
         List<byte[]> splitKeys =
                 Lists.partition(overlap, Math.ceilDiv(overlap.size(), settings.levelSizeRatio())).stream()
                         .skip(1)
-                        .map(part -> part.getFirst().getFirst().firstKey())
+                        .map(part -> UserTextRange.widenLowerBound(
+                                part.getFirst().getFirst().firstKey()))
                         .toList();
         int level = candidate.source().getFirst().level();
         return new MergePlan(

@@ -6,6 +6,7 @@ import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.runtime.BinarySearch;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -14,23 +15,27 @@ import java.util.TreeMap;
 /**
  * Chunks with disjoint key ranges, in key order: one level-0 chunk, or all chunks of a deeper level.
  *
- * <p>The chunks that share the {@link UserTextRange} are one merge unit. One merge has written all of them, so their write
- * order is their key order. Every other chunk is a merge unit by itself.
+ * <p>Consecutive chunks that share a {@link UserTextRange} are one merge unit. If their bounds overlap, one merge has written them, so
+ * their write order is their key order. Before format 9, bounds among attributes were exact, and a merge must not widen one into
+ * its neighbor. Every other chunk is a merge unit by itself.
  */
 record SortedRun(List<TableChunkDescriptor> chunks) {
     static final Comparator<TableKey> WRITE_ORDER =
             Comparator.comparingLong(TableKey::epoch).thenComparingLong(TableKey::offset);
 
+    private static final Comparator<TableChunkDescriptor> KEY_ORDER = Comparator.comparing(
+                    TableChunkDescriptor::firstKey, Row.KEY_ORDER)
+            .thenComparing(TableChunkDescriptor::key, WRITE_ORDER);
+
     SortedRun {
-        chunks = chunks.stream()
-                .sorted(Comparator.comparing(TableChunkDescriptor::firstKey, Row.KEY_ORDER)
-                        .thenComparing(TableChunkDescriptor::key, WRITE_ORDER))
-                .toList();
+        chunks = chunks.stream().sorted(KEY_ORDER).toList();
         for (int index = 1; index < chunks.size(); index++) {
             TableChunkDescriptor previous = chunks.get(index - 1);
             TableChunkDescriptor next = chunks.get(index);
             checkArgument(
-                    Row.compareKeys(previous.lastKey(), next.firstKey()) < 0 || isSameUnit(previous, next),
+                    Row.compareKeys(previous.lastKey(), next.firstKey()) < 0
+                            || (previous.key().epoch() == next.key().epoch()
+                                    && UserTextRange.isSplitInside(previous.lastKey(), next.firstKey())),
                     "chunks %s and %s overlap",
                     previous,
                     next);
@@ -85,18 +90,25 @@ record SortedRun(List<TableChunkDescriptor> chunks) {
         return units;
     }
 
-    /** Like {@link #findOverlappingChunks}, but returns all chunks of each merge unit in the range. */
+    /** Returns all chunks of each merge unit that the output of a merge with these bounds would overlap. */
     List<TableChunkDescriptor> findOverlappingUnits(byte[] firstKey, byte[] lastKey) {
-        List<TableChunkDescriptor> overlap = findOverlappingChunks(firstKey, lastKey);
-        // The bounds of any chunk overlap those of all other chunks of its unit.
-        return overlap.isEmpty()
-                ? overlap
-                : findOverlappingChunks(
-                        overlap.getFirst().firstKey(), overlap.getLast().lastKey());
+        List<TableChunkDescriptor> overlap =
+                findOverlappingChunks(UserTextRange.widenLowerBound(firstKey), UserTextRange.widenUpperBound(lastKey));
+        if (overlap.isEmpty()) {
+            return overlap;
+        }
+        int fromIndex = Collections.binarySearch(chunks, overlap.getFirst(), KEY_ORDER);
+        int toIndex = fromIndex + overlap.size();
+        while (fromIndex > 0 && isSameUnit(chunks.get(fromIndex - 1), chunks.get(fromIndex))) {
+            fromIndex--;
+        }
+        while (toIndex < chunks.size() && isSameUnit(chunks.get(toIndex - 1), chunks.get(toIndex))) {
+            toIndex++;
+        }
+        return chunks.subList(fromIndex, toIndex);
     }
 
     private static boolean isSameUnit(TableChunkDescriptor previous, TableChunkDescriptor next) {
-        return previous.key().epoch() == next.key().epoch()
-                && UserTextRange.isSplitInside(previous.lastKey(), next.firstKey());
+        return UserTextRange.isSameRange(previous.lastKey(), next.firstKey());
     }
 }

@@ -1,5 +1,9 @@
 package io.epochstore.core.format.table;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.PeekingIterator;
+import com.google.common.math.IntMath;
 import com.google.common.primitives.Bytes;
 import io.epochstore.core.format.layout.Checksums;
 import io.epochstore.core.format.layout.Envelope;
@@ -7,7 +11,6 @@ import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 
@@ -33,11 +36,19 @@ public final class TableChunkBuilder {
         block.addRow(firstRow);
     }
 
-    /** Returns a builder with the next of {@code rows}: at least one, and as many as reach {@code targetSizeBytes}. */
-    static TableChunkBuilder fillFrom(Iterator<Row> rows, int blockSizeBytes, int targetSizeBytes) {
-        var builder = new TableChunkBuilder(blockSizeBytes, rows.next());
-        while (!builder.isFull(targetSizeBytes) && rows.hasNext()) {
-            builder.addRow(rows.next());
+    /**
+     * Returns a builder with the next of {@code rows}: at least one, and as many as reach {@code targetSizeBytes}. It takes up to a
+     * quarter more to end between the attributes of two segments, since a split among those of one joins two chunks into a merge unit.
+     */
+    static TableChunkBuilder fillFrom(PeekingIterator<Row> rows, int blockSizeBytes, int targetSizeBytes) {
+        var builder = new TableChunkBuilder(blockSizeBytes, requireNonNull(rows.next()));
+        int maxSizeBytes = IntMath.saturatedAdd(targetSizeBytes, targetSizeBytes / 4);
+        while (!builder.isFull(maxSizeBytes)
+                && rows.hasNext()
+                && (!builder.isFull(targetSizeBytes)
+                        || UserTextRange.isSameAttributeRange(
+                                builder.lastKey, requireNonNull(rows.peek()).getKey()))) {
+            builder.addRow(requireNonNull(rows.next()));
         }
         return builder;
     }

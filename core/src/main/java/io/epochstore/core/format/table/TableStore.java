@@ -66,7 +66,8 @@ public final class TableStore {
     /** Writes the non-empty {@code batch} as the level-0 chunk {@code key}. */
     public TableChunkDescriptor flush(WriteBatch batch, TableKey key) {
         checkArgument(batch.getRowCount() > 0, "batch for %s is empty", key);
-        return uploadChunk(encodeChunk(batch.getRows().iterator(), Integer.MAX_VALUE, key, 0));
+        return uploadChunk(
+                encodeChunk(Iterators.peekingIterator(batch.getRows().iterator()), Integer.MAX_VALUE, key, 0));
     }
 
     /** Starts a level-0 chunk of rows that arrive in key order, and so need no batch. */
@@ -181,7 +182,8 @@ public final class TableStore {
 
     /** Splits {@code rows} into chunks, and overlaps encoding with uploads. The last of {@code keys} takes all remaining rows. */
     private List<TableChunkDescriptor> writeRun(
-            Iterator<Row> rows, int targetSizeBytes, Iterator<TableKey> keys, int level) {
+            Iterator<Row> sortedRows, int targetSizeBytes, Iterator<TableKey> keys, int level) {
+        PeekingIterator<Row> rows = Iterators.peekingIterator(sortedRows);
         List<CompletableFuture<TableChunkDescriptor>> uploads = new ArrayList<>();
         while (rows.hasNext()) {
             TableKey key = keys.next();
@@ -201,7 +203,7 @@ public final class TableStore {
         List<TableChunkDescriptor> parts = new ArrayList<>();
         while (!ends.isEmpty()) {
             KeyBound end = ends.remove();
-            Iterator<Row> partRows = new AbstractIterator<>() {
+            PeekingIterator<Row> partRows = Iterators.peekingIterator(new AbstractIterator<Row>() {
                 @Override
                 protected @Nullable Row computeNext() {
                     return rows.hasNext()
@@ -209,7 +211,7 @@ public final class TableStore {
                             ? rows.next()
                             : endOfData();
                 }
-            };
+            });
             while (partRows.hasNext()) {
                 TableKey key = keys.remove();
                 // Each later range needs a key.
@@ -220,7 +222,7 @@ public final class TableStore {
         return parts;
     }
 
-    private EncodedChunk encodeChunk(Iterator<Row> rows, int targetSizeBytes, TableKey key, int level) {
+    private EncodedChunk encodeChunk(PeekingIterator<Row> rows, int targetSizeBytes, TableKey key, int level) {
         return TableChunkBuilder.fillFrom(rows, settings.blockSizeBytes(), targetSizeBytes)
                 .build(store.clusterId(), key, level);
     }

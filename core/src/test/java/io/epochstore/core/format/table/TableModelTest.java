@@ -4,10 +4,13 @@ import static io.epochstore.core.format.table.TableFixture.SMALL_SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.metadata.Table;
 import io.epochstore.simulator.StoreFault;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,10 +43,64 @@ class TableModelTest {
                         : Table.SEGMENT_NAMES.encodeKey("truck-" + random.nextInt(1000)));
     }
 
+    /** The tree starts with the exact bounds that format 8 wrote, or empty. */
+    @Property(tries = 60, seed = "1")
+    void readsMatchModelIfAttributesFillSeveralChunks(@ForAll long seed, @ForAll boolean hasExactBounds) {
+        compareWithModel(seed, TableModelTest::generateAttributeKey, hasExactBounds ? 2000 : 0);
+    }
+
+    @Test
+    void attributesOfSmallSegmentsAreNotOneMergeUnit() {
+        Iterator<Row> rows = IntStream.range(0, 3000)
+                .mapToObj(index -> new Row(Table.ATTRIBUTES.encodeKey(index / 3, 1, index), new byte[8]))
+                .iterator();
+        TableFixture.runScenario(
+                1,
+                SMALL_SETTINGS,
+                fixture -> assertThat(new SortedRun(fixture.getTables().bulkLoad(rows, fixture::allocateKey))
+                                .listMergeUnits())
+                        .hasSizeGreaterThan(50)
+                        .allMatch(unit -> unit.size() == 1));
+    }
+
+    private static byte[] generateAttributeKey(RandomGenerator random) {
+        long segmentId = random.nextInt(1, random.nextBoolean() ? 4 : 40) * 7L % 41;
+        return random.nextBoolean()
+                ? Table.ATTRIBUTES.encodeKey(segmentId, random.nextInt(-1, 1), random.nextInt(-40, 40))
+                : Table.ATTRIBUTE_EXPIRIES.encodeKey(segmentId, random.nextInt(80), -1, -1);
+    }
+
+    /** Writes {@code rows} to level 2 in descending order, as separate merges may. */
+    private static void loadWithExactBounds(TableFixture fixture, List<Row> rows) {
+        for (List<Row> part : Lists.partition(rows, 20).reversed()) {
+            var batch = new WriteBatch();
+            part.forEach(batch::put);
+            TableChunkDescriptor chunk = fixture.getTables().flush(batch, fixture.allocateKey());
+            fixture.getChunks()
+                    .add(new TableChunkDescriptor(
+                            chunk.key(),
+                            2,
+                            chunk.sizeBytes(),
+                            chunk.indexSizeBytes(),
+                            part.getFirst().getKey(),
+                            part.getLast().getKey()));
+        }
+        fixture.resetCache(64 << 20);
+    }
+
     private static void compareWithModel(long seed, Function<RandomGenerator, byte[]> keyGenerator) {
+        compareWithModel(seed, keyGenerator, 0);
+    }
+
+    private static void compareWithModel(
+            long seed, Function<RandomGenerator, byte[]> keyGenerator, int initialRowCount) {
         var random = new SplittableRandom(seed);
         NavigableMap<byte[], Row> model = new TreeMap<>(Row.KEY_ORDER);
         TableFixture.runScenario(seed, SMALL_SETTINGS, fixture -> {
+            Stream.generate(() -> keyGenerator.apply(random))
+                    .limit(initialRowCount)
+                    .forEach(key -> model.put(key, new Row(key, new byte[1])));
+            loadWithExactBounds(fixture, List.copyOf(model.values()));
             fixture.getObjectStore()
                     .setFaultInjector(
                             _ -> random.nextInt(20) == 0 ? new StoreFault.LoseResponse() : new StoreFault.None());

@@ -4,7 +4,7 @@ import io.epochstore.core.api.CommitReceipt;
 import io.epochstore.core.api.Container;
 import io.epochstore.protocol.Receipts;
 import io.epochstore.protocol.v1.Receipt;
-import io.epochstore.server.listener.SegmentGateway;
+import io.epochstore.server.listener.MethodRule;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
@@ -67,7 +67,8 @@ public final class CallReceipts {
                 return next.startCall(call, headers);
             }
             var receipts = new CallReceipts(
-                    Receipts.readHeader(headers), SegmentGateway.isMutation(call.getMethodDescriptor()));
+                    Receipts.readHeader(headers),
+                    MethodRule.forMethod(call.getMethodDescriptor()).isMutation());
             var issuingCall = new SimpleForwardingServerCall<>(call) {
                 @Override
                 public void sendHeaders(Metadata responseHeaders) {

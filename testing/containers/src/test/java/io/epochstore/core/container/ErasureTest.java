@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.AttributeValue;
@@ -68,6 +69,27 @@ class ErasureTest {
                             segment -> assertThat(UndoTest.readRecoverable(cluster, container, segment.segmentId(), 0))
                                     .isEqualTo("text"));
             assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    /** The attribute is the last row of a chunk, whose bounds are in the next epoch's permanent record. */
+    @Test
+    void erasureLeavesNoAttributeKey() {
+        runScenario(CONFIG, cluster -> {
+            String indexText = "phone123";
+            // A row key has the index with all bits but the sign inverted.
+            long index = Longs.fromByteArray(indexText.getBytes(UTF_8)) ^ Long.MAX_VALUE;
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, NAME);
+            var put = new AttributeUpdate.Put(new AttributeKey(1, index), AttributeValue.wrap(new byte[1]));
+            cluster.await(first.updateAttributes(
+                    writer.segmentId(), new AttributeUpdate(List.of(), List.of(), List.of(put))));
+            cluster.await(first.checkpointNow());
+            assertThat(findKeysWith(cluster, indexText)).isNotEmpty();
+
+            erase(cluster, cluster.openContainer("b"), writer);
+
+            assertThat(findKeysWith(cluster, indexText)).isEmpty();
         });
     }
 

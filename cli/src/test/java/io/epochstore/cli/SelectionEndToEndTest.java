@@ -1,0 +1,123 @@
+package io.epochstore.cli;
+
+import static io.epochstore.cli.RepairEndToEndTest.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.RetentionPolicy;
+import io.epochstore.client.SegmentInfo;
+import io.epochstore.client.SegmentSelector;
+import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.SegmentRule;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The commands of {@code docs/data-protection.md} affect what their arguments state, and report an argument without an effect. */
+@Timeout(180)
+class SelectionEndToEndTest {
+    private static RunningCluster cluster;
+    private static EpochstoreClient client;
+    private static String server;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws InterruptedException {
+        cluster = RunningCluster.start(directory, 1);
+        client = cluster.client();
+        server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    /** The client and the core share no module. */
+    @Test
+    void clientSelectsAsAContainerDoes() {
+        String internalName = NameScope.INTERNAL_PREFIX + "topics";
+        for (int length = 0; length <= internalName.length(); length++) {
+            String text = internalName.substring(0, length);
+            for (String name : List.of(internalName, text, text + "x", "kafka/orders/0")) {
+                for (boolean isPrefix : List.of(false, true)) {
+                    assertThat(new SegmentSelector(text, isPrefix).selects(name))
+                            .isEqualTo(new SegmentRule.Key("", text, isPrefix).selects(name));
+                }
+            }
+        }
+    }
+
+    @Test
+    void shorterPrefixOmitsInternalSegments() {
+        for (String name : List.of("kafka-dump", "kafka-internal/kept", "kafka-internal/deleted")) {
+            client.createSegment(name).join();
+        }
+        runCommand(0, "segment", "delete", "kafka-internal/deleted", server);
+        assertThat(runCommand(0, "hold", "set", "case", "--prefix=kafka-", server))
+                .contains("Existing segments: 1");
+        runCommand(0, "hold", "release", "case", server);
+
+        assertThat(runCommand(0, "segment", "erase", "--prefix=kafka-", "--yes", server))
+                .contains("Erased 1 segments");
+
+        assertThat(client.listSegments("kafka-").map(SegmentInfo::name)).containsExactly("kafka-internal/kept");
+        assertThat(runCommand(0, "segment", "recoverable", "--prefix=kafka-internal/", server))
+                .contains("kafka-internal/deleted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\uFEFFvans/A",
+                "vans/A ",
+                "vans/A\r",
+                "vans/a",
+                "\"vans/A\"",
+                "vans/*",
+                "--prefix=vans/*",
+                "--prefix=Vans/"
+            })
+    void erasureFailsForAnArgumentThatMissesASegment(String argument) {
+        if (client.listSegments("vans/").findAny().isEmpty()) {
+            client.createSegment("vans/A").join();
+        }
+        int exitCode = argument.endsWith("\r") ? ExitCodes.INVALID_INPUT : ExitCodes.NOT_FOUND;
+
+        runCommand(exitCode, "segment", "erase", argument, "--dry-run", server);
+        runCommand(exitCode, "segment", "erase", argument, "--yes", server);
+
+        assertThat(client.listSegments("vans/")).hasSize(1);
+    }
+
+    @Test
+    void repeatedErasureSucceedsAndNamesItsArgument() {
+        client.createSegment("buses/1").join();
+
+        assertThat(runCommand(0, "segment", "erase", "buses/1", "--yes", "--json", server))
+                .contains("\"unmatched\":[]");
+        assertThat(runCommand(0, "segment", "erase", "buses/1", "--yes", "--json", server))
+                .contains("\"unmatched\":[{\"name\":\"buses/1\"");
+    }
+
+    @Test
+    void defaultsKeepWhatIsNotGiven() {
+        runCommand(0, "defaults", "set", "trucks/", "--max-age=730d", server);
+        runCommand(0, "defaults", "set", "trucks/", "--delete-empty", server);
+        assertThat(runCommand(0, "defaults", "set", "trucks/", "--max-size=1000", server))
+                .contains("delete");
+        assertThat(client.createSegment("trucks/1").join().retention())
+                .isEqualTo(new RetentionPolicy(Duration.ofDays(730).toMillis(), 1000));
+
+        assertThat(runCommand(0, "defaults", "set", "trucks/", "--keep-all", "--no-delete-empty", server))
+                .contains("keep");
+        assertThat(client.createSegment("trucks/2").join().retention()).isEqualTo(RetentionPolicy.KEEP_ALL);
+    }
+}
