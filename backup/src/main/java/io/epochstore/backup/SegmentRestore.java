@@ -97,12 +97,9 @@ public final class SegmentRestore {
 
     /** Restores the segment as {@code name}. Blocks. A failure leaves a prefix of its bytes. */
     public Result restoreSegment(String name) {
-        long segmentId = beginImport(name);
-        if (!target.isImportOpen(segmentId)) {
-            if (target.findLength(name).orElse(0) < segment.length()) {
-                throw new BackupFailedException("the retention of segment '" + name
-                        + "' was set before its restore had finished; delete it, and run the command again");
-            }
+        SegmentTarget.Copy copy = beginImport(name);
+        long segmentId = copy.segmentId();
+        if (!copy.open()) {
             return new Result(name, segmentId, segment.startOffset(), segment.length(), /* alreadyRestored= */ true);
         }
         SegmentTarget.Writer writer = target.openWriter(segmentId, importId);
@@ -110,13 +107,37 @@ public final class SegmentRestore {
         appendParts(scanParts().skip(writer.getAppliedCount()), writer);
         importCommitTimes(segmentId);
         importAttributes(segmentId);
-        target.finishImport(segmentId, segment.state() == SegmentRow.State.SEALED, segment.retention());
+        target.finishImport(segmentId, importId, isSealed(), segment.retention());
         writer.remove();
         return new Result(name, segmentId, segment.startOffset(), segment.length(), /* alreadyRestored= */ false);
     }
 
-    private long beginImport(String name) {
-        return target.beginImport(name, segment.startOffset(), importId.getLeastSignificantBits());
+    /** Throws if an earlier run has finished, and its segment is not what this run would create, apart from later appends. */
+    private SegmentTarget.Copy beginImport(String name) {
+        SegmentTarget.Copy copy = target.beginImport(name, segment.startOffset(), importId);
+        if (copy.open()) {
+            return copy;
+        }
+        if (copy.startOffset() > segment.startOffset() || copy.length() < segment.length()) {
+            throw newConflict(
+                    name,
+                    "has the offsets %s to %s, but the backup has %s to %s"
+                            .formatted(copy.startOffset(), copy.length(), segment.startOffset(), segment.length()));
+        }
+        if (!copy.retention().equals(segment.retention()) || (isSealed() && !copy.sealed())) {
+            throw newConflict(name, "lacks the retention policy or the seal that this restore sets");
+        }
+        return copy;
+    }
+
+    private static BackupFailedException newConflict(String name, String difference) {
+        return new BackupFailedException(
+                "segment '%s' already exists from an earlier restore, and %s; delete it, or choose another name with --as"
+                        .formatted(name, difference));
+    }
+
+    private boolean isSealed() {
+        return segment.state() == SegmentRow.State.SEALED;
     }
 
     private Stream<ExtentRow> scanExtents() {
@@ -183,7 +204,7 @@ public final class SegmentRestore {
         for (Iterator<List<CommitTime>> batches = Iterators.partition(times, Metadata.MAX_COMMIT_TIME_COUNT);
                 batches.hasNext(); ) {
             List<CommitTime> batch = batches.next();
-            target.importMetadata(segmentId, new Metadata(List.of(), startOffset, batch));
+            target.importMetadata(segmentId, importId, new Metadata(List.of(), startOffset, batch));
             startOffset = batch.getLast().endOffset();
         }
     }
@@ -202,7 +223,7 @@ public final class SegmentRestore {
             if (!attributes.hasNext()
                     || batch.size() == Metadata.MAX_ATTRIBUTE_COUNT
                     || batchBytes > Metadata.MAX_ATTRIBUTE_BYTES - Limits.MAX_ATTRIBUTE_VALUE_BYTES) {
-                target.importMetadata(segmentId, new Metadata(List.copyOf(batch), 0, List.of()));
+                target.importMetadata(segmentId, importId, new Metadata(List.copyOf(batch), 0, List.of()));
                 batch.clear();
                 batchBytes = 0;
             }

@@ -7,23 +7,24 @@ import java.util.UUID;
 
 /** The running cluster into which single segments are restored. Methods block, and retry through takeovers. */
 public interface SegmentTarget {
-    /** Returns the id of the new segment, or of the one that {@code creationToken} has created. Throws if the name has another. */
-    long beginImport(String name, long startOffset, long creationToken);
+    /** The segment of an import. {@code open} is false once the import has finished. */
+    record Copy(
+            long segmentId, boolean open, long startOffset, long length, boolean sealed, RetentionPolicy retention) {}
+
+    /** Returns the new segment, or the one that {@code importId} has created. Throws if the name has another. */
+    Copy beginImport(String name, long startOffset, UUID importId);
 
     /** Returns the length of the segment {@code name}, if it exists. */
     OptionalLong findLength(String name);
 
-    /** Returns false once the segment's retention policy has been set. */
-    boolean isImportOpen(long segmentId);
-
     /** See {@link SegmentImports#importMetadata}. */
-    void importMetadata(long segmentId, SegmentImports.Metadata metadata);
+    void importMetadata(long segmentId, UUID importId, SegmentImports.Metadata metadata);
 
     /** Opens {@code writerId}, which fences any earlier process that uses it. */
     Writer openWriter(long segmentId, UUID writerId);
 
-    /** Seals the segment if {@code sealed}, and then sets its policy, which ends the import. */
-    void finishImport(long segmentId, boolean sealed, RetentionPolicy retention);
+    /** Seals the segment if {@code sealed}, sets its policy, and ends the import. */
+    void finishImport(long segmentId, UUID importId, boolean sealed, RetentionPolicy retention);
 
     /** One task uses it. */
     interface Writer {

@@ -441,6 +441,31 @@ class BackupTest {
     }
 
     @Test
+    void repeatedSegmentRestoreIsRefusedIfTheCopyHasLostBytesOrHasAnotherPolicy() {
+        runScenario(fixture -> {
+            TestCluster cluster = fixture.cluster;
+            fixture.segment.appendBytes(1000);
+            Backup backup = cluster.createBackup();
+            for (String name : List.of("truncated", "limited")) {
+                long copyId = fixture.site
+                        .runCommand(
+                                "restore", host -> cluster.restoreSegment(host, backup, CONTAINER_ID, "truck", name))
+                        .segmentId();
+                cluster.callOwner(
+                        CONTAINER_ID,
+                        owner -> name.equals("truncated")
+                                ? owner.truncateSegment(copyId, 1)
+                                : owner.setRetention(copyId, new RetentionPolicy(0, 5000)));
+
+                assertThatThrownBy(() -> fixture.site.runCommand(
+                                "restore", host -> cluster.restoreSegment(host, backup, CONTAINER_ID, "truck", name)))
+                        .isInstanceOf(BackupFailedException.class)
+                        .hasMessageContaining("already exists from an earlier restore");
+            }
+        });
+    }
+
+    @Test
     void fullCopyReplacesItsPinsAndReadsEachChunkOnce() {
         runScenario(fixture -> {
             fixture.appendChunks(40);

@@ -1,10 +1,6 @@
 package io.epochstore.backup;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.epochstore.core.api.Container;
-import io.epochstore.core.api.ContainerException;
-import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentImports;
@@ -21,10 +17,21 @@ import java.util.function.Function;
 /** Restores segments into one container of {@code cluster}, for a process with {@code scheduler}. */
 record TestSegmentTarget(TestCluster cluster, Scheduler scheduler, int containerId) implements SegmentTarget {
     @Override
-    public long beginImport(String name, long startOffset, long creationToken) {
-        return callOwner(
-                        owner -> owner.getImports().beginImport(name, startOffset, creationToken, OptionalLong.empty()))
-                .segmentId();
+    public Copy beginImport(String name, long startOffset, UUID importId) {
+        SegmentInfo segment = callOwner(owner -> owner.getImports()
+                .beginImport(
+                        name,
+                        startOffset,
+                        importId.getLeastSignificantBits(),
+                        /* exclusive= */ true,
+                        OptionalLong.empty()));
+        return new Copy(
+                segment.segmentId(),
+                segment.importOpen(),
+                segment.startOffset(),
+                segment.length(),
+                segment.sealed(),
+                segment.retention());
     }
 
     @Override
@@ -36,19 +43,8 @@ record TestSegmentTarget(TestCluster cluster, Scheduler scheduler, int container
     }
 
     @Override
-    public boolean isImportOpen(long segmentId) {
-        try {
-            importMetadata(segmentId, SegmentImports.Metadata.NONE);
-            return true;
-        } catch (ContainerException refusal) {
-            assertThat(refusal.getCode()).isEqualTo(ErrorCode.SEGMENT_EXISTS);
-            return false;
-        }
-    }
-
-    @Override
-    public void importMetadata(long segmentId, SegmentImports.Metadata metadata) {
-        callOwner(owner -> owner.getImports().importMetadata(segmentId, metadata));
+    public void importMetadata(long segmentId, UUID importId, SegmentImports.Metadata metadata) {
+        callOwner(owner -> owner.getImports().importMetadata(segmentId, importId.getLeastSignificantBits(), metadata));
     }
 
     @Override
@@ -82,11 +78,9 @@ record TestSegmentTarget(TestCluster cluster, Scheduler scheduler, int container
     }
 
     @Override
-    public void finishImport(long segmentId, boolean sealed, RetentionPolicy retention) {
-        if (sealed) {
-            callOwner(owner -> owner.sealSegment(segmentId));
-        }
-        callOwner(owner -> owner.setRetention(segmentId, retention));
+    public void finishImport(long segmentId, UUID importId, boolean sealed, RetentionPolicy retention) {
+        callOwner(owner ->
+                owner.getImports().finishImport(segmentId, importId.getLeastSignificantBits(), sealed, retention));
     }
 
     private <T> T callOwner(Function<Container, CompletableFuture<T>> request) {

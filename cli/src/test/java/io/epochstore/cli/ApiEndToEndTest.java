@@ -106,7 +106,8 @@ class ApiEndToEndTest {
                 retention,
                 /* suspended= */ false,
                 /* fork= */ null,
-                /* retentionVersion= */ 2);
+                /* retentionVersion= */ 2,
+                /* importOpen= */ false);
         assertThat(client.getSegmentInfo(name).join()).isEqualTo(expected);
         assertThat(client.sealSegment(segmentId).join()).isEqualTo(expected);
         assertThat(client.read(segmentId, 4, 100).join().toStringUtf8()).isEqualTo("56789");

@@ -237,8 +237,12 @@ public final class AdminClient {
                 .setStartOffset(startOffset)
                 .setCreationToken(creationToken)
                 .build();
+        return beginImport(request);
+    }
+
+    CompletableFuture<Long> beginImport(BeginImportRequest request) {
         return sendRequest(
-                () -> routes.getRouteOfName(name),
+                () -> routes.getRouteOfName(request.getName()),
                 BEGIN_IMPORT,
                 request,
                 requestTimeout,

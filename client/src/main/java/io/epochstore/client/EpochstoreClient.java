@@ -256,11 +256,14 @@ public final class EpochstoreClient implements AutoCloseable {
      * lost and another call has set a different policy by the time of the retry.
      */
     public CompletableFuture<SegmentInfo> setRetention(long segmentId, RetentionPolicy retention) {
-        SetRetentionRequest request = SetRetentionRequest.newBuilder()
+        return setRetention(SetRetentionRequest.newBuilder()
                 .setSegmentId(segmentId)
                 .setRetention(retention.toMessage())
-                .build();
-        return requestSegment(locateSegment(segmentId), SET_RETENTION, request);
+                .build());
+    }
+
+    CompletableFuture<SegmentInfo> setRetention(SetRetentionRequest request) {
+        return requestSegment(locateSegment(request.getSegmentId()), SET_RETENTION, request);
     }
 
     /**

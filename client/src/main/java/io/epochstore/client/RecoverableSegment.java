@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param held whether a hold suspends the end of the grace periods
  * @param removals not empty, and in offset order
+ * @param importOpen whether it is a copy that was deleted before its restore or recovery had finished
  */
 public record RecoverableSegment(
         long segmentId,
@@ -18,7 +19,8 @@ public record RecoverableSegment(
         long startOffset,
         long length,
         boolean held,
-        List<Removal> removals) {
+        List<Removal> removals,
+        boolean importOpen) {
     /**
      * A removed range, or several that followed each other closely, with the bytes that have expired after it.
      *
@@ -42,7 +44,14 @@ public record RecoverableSegment(
                 length,
                 name);
         return new RecoverableSegment(
-                segmentId, name, deleted, offset, offset + Math.min(maxLength, length - offset), held, removals);
+                segmentId,
+                name,
+                deleted,
+                offset,
+                offset + Math.min(maxLength, length - offset),
+                held,
+                removals,
+                importOpen);
     }
 
     /** Returns the end of the removed bytes, within the selected range. */
@@ -65,6 +74,7 @@ public record RecoverableSegment(
                                 removal.getEndOffset(),
                                 removal.getTimeMillis(),
                                 removal.getEndTimeMillis()))
-                        .toList());
+                        .toList(),
+                segment.getImportOpen());
     }
 }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     until an operator resolves it. Acknowledged appends may have followed {@code length}
  * @param fork the latest renewal of the id by a restore or repair, or null. Only a lookup and a listing state it
  * @param retentionVersion increases with each change of {@code retention}, or is 0 if it is unknown
+ * @param importOpen whether the segment is a copy that a restore or recovery has not finished. It is readable and can be deleted, but
+ *     refuses other changes with {@code SEGMENT_SUSPENDED}
  */
 public record SegmentInfo(
         long segmentId,
@@ -25,7 +27,8 @@ public record SegmentInfo(
         RetentionPolicy retention,
         boolean suspended,
         @Nullable Fork fork,
-        long retentionVersion) {
+        long retentionVersion,
+        boolean importOpen) {
     /**
      * Where a segment continued under a new id.
      *
@@ -46,7 +49,8 @@ public record SegmentInfo(
                 retention,
                 /* suspended= */ false,
                 /* fork= */ null,
-                /* retentionVersion= */ 0);
+                /* retentionVersion= */ 0,
+                /* importOpen= */ false);
     }
 
     static SegmentInfo fromMessage(SegmentDescription segment) {
@@ -63,6 +67,7 @@ public record SegmentInfo(
                 segment.hasFork()
                         ? new Fork(fork.getPreviousSegmentId(), fork.getLength(), fork.getLastCommitTimeMillis())
                         : null,
-                segment.getRetentionVersion());
+                segment.getRetentionVersion(),
+                segment.getImportOpen());
     }
 }

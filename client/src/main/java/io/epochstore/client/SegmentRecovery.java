@@ -54,7 +54,7 @@ final class SegmentRecovery {
     private final RecoverableSegment source;
     private final int containerId;
     private final long endOffset;
-    private final UUID recoveryId;
+    private final SegmentImport requests;
     /** The length of the copy, with the appends that are not yet acknowledged. */
     private long copiedOffset;
     /** The bytes from {@code copiedOffset} on that wait for the end of their append. */
@@ -73,16 +73,16 @@ final class SegmentRecovery {
                         source.getLastRemoval().startOffset(),
                         removedOnly)
                 .toString();
-        recoveryId = UUID.nameUUIDFromBytes(identity.getBytes(UTF_8));
+        requests = new SegmentImport(client, UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)));
     }
 
     SegmentInfo copySegment(String name, LongConsumer onBytesCopied) {
-        long segmentId = calls.awaitResult(
-                client.getAdmin().beginImport(name, source.startOffset(), recoveryId.getLeastSignificantBits()));
-        if (!isImportOpen(segmentId)) {
-            return requireFinished(calls.awaitResult(client.getSegmentInfo(segmentId)));
+        SegmentInfo begun = calls.awaitResult(requests.begin(name, source.startOffset()));
+        if (!SegmentImport.isOpen(begun)) {
+            return requireFinished(begun);
         }
-        SegmentWriter writer = calls.awaitResult(client.openWriter(segmentId, recoveryId));
+        long segmentId = begun.segmentId();
+        SegmentWriter writer = calls.awaitResult(client.openWriter(segmentId, requests.importId()));
         try {
             copiedOffset = calls.awaitResult(client.getSegmentInfo(segmentId)).length();
             if (copiedOffset > source.startOffset() && writer.getLastSequenceAtOpen() == 0) {
@@ -92,24 +92,13 @@ final class SegmentRecovery {
                 offset = copyPage(offset, writer, onBytesCopied);
             }
             copyAttributes(segmentId);
-            // This ends the import. The source's policy may be the mistake that is being undone.
-            SegmentInfo copy = calls.awaitResult(client.setRetention(segmentId, RetentionPolicy.KEEP_ALL));
+            // The source's policy may be the mistake that is being undone.
+            SegmentInfo copy =
+                    calls.awaitResult(requests.finish(segmentId, /* seal= */ false, RetentionPolicy.KEEP_ALL));
             calls.awaitResult(writer.closeAndRemove());
             return copy;
         } finally {
             writer.abort();
-        }
-    }
-
-    private boolean isImportOpen(long segmentId) {
-        try {
-            importMetadata(ImportMetadataRequest.newBuilder().setSegmentId(segmentId));
-            return true;
-        } catch (RequestRefusedException refusal) {
-            if (refusal.getReason() != ErrorReason.SEGMENT_EXISTS) {
-                throw refusal;
-            }
-            return false;
         }
     }
 
@@ -212,7 +201,7 @@ final class SegmentRecovery {
     }
 
     private void importMetadata(ImportMetadataRequest.Builder request) {
-        calls.awaitResult(client.getAdmin().importMetadata(request.build()));
+        calls.awaitResult(requests.importMetadata(request));
     }
 
     private static ErrorDetail findReadError(ReadRecoverableResponse response) {

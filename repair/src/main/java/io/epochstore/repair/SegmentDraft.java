@@ -6,6 +6,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.GracePeriods;
+import io.epochstore.core.format.metadata.ImportState;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.state.segment.SegmentTransition;
@@ -202,6 +203,11 @@ final class SegmentDraft {
                         laterGrace.withoutBytesBelow(discardedOffset).removals(),
                         laterPolicy.grace().retentionShortened()))
                 .setName(findName().orElse(other.name()))
+                .setImportState(
+                        laterPolicy.canOpenImport()
+                                ? Comparators.max(row.importState(), other.importState())
+                                : ImportState.NONE)
+                .setInitialStartOffset(Math.max(row.initialStartOffset(), other.initialStartOffset()))
                 .setState(Comparators.max(row.state(), other.state()))
                 .setStartOffset(Math.max(row.startOffset(), other.startOffset()))
                 .setLength(Math.max(row.length(), other.length()))

@@ -5,6 +5,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.backup.SegmentTarget;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RequestRefusedException;
+import io.epochstore.client.SegmentImport;
+import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentImports;
@@ -18,8 +20,17 @@ import java.util.concurrent.CompletionException;
 /** Restores segments through the Java client. */
 record ConnectedSegmentTarget(EpochstoreClient client) implements SegmentTarget {
     @Override
-    public long beginImport(String name, long startOffset, long creationToken) {
-        return client.getAdmin().beginImport(name, startOffset, creationToken).join();
+    public Copy beginImport(String name, long startOffset, UUID importId) {
+        SegmentInfo segment =
+                new SegmentImport(client, importId).begin(name, startOffset).join();
+        return new Copy(
+                segment.segmentId(),
+                SegmentImport.isOpen(segment),
+                segment.startOffset(),
+                segment.length(),
+                segment.sealed(),
+                new RetentionPolicy(
+                        segment.retention().maxAgeMillis(), segment.retention().maxSizeBytes()));
     }
 
     @Override
@@ -33,18 +44,7 @@ record ConnectedSegmentTarget(EpochstoreClient client) implements SegmentTarget 
     }
 
     @Override
-    public boolean isImportOpen(long segmentId) {
-        try {
-            importMetadata(segmentId, SegmentImports.Metadata.NONE);
-            return true;
-        } catch (CompletionException failure) {
-            throwUnlessRefused(failure, ErrorReason.SEGMENT_EXISTS);
-            return false;
-        }
-    }
-
-    @Override
-    public void importMetadata(long segmentId, SegmentImports.Metadata metadata) {
+    public void importMetadata(long segmentId, UUID importId, SegmentImports.Metadata metadata) {
         ImportMetadataRequest.Builder request =
                 ImportMetadataRequest.newBuilder().setSegmentId(segmentId).setStartOffset(metadata.startOffset());
         metadata.attributes()
@@ -57,7 +57,7 @@ record ConnectedSegmentTarget(EpochstoreClient client) implements SegmentTarget 
                 .forEach(time -> request.addCommitTimesBuilder()
                         .setEndOffset(time.endOffset())
                         .setTimeMillis(time.timeMillis()));
-        client.getAdmin().importMetadata(request.build()).join();
+        new SegmentImport(client, importId).importMetadata(request).join();
     }
 
     @Override
@@ -91,12 +91,11 @@ record ConnectedSegmentTarget(EpochstoreClient client) implements SegmentTarget 
     }
 
     @Override
-    public void finishImport(long segmentId, boolean sealed, RetentionPolicy retention) {
-        if (sealed) {
-            client.sealSegment(segmentId).join();
-        }
-        client.setRetention(
+    public void finishImport(long segmentId, UUID importId, boolean sealed, RetentionPolicy retention) {
+        new SegmentImport(client, importId)
+                .finish(
                         segmentId,
+                        sealed,
                         new io.epochstore.client.RetentionPolicy(retention.maxAgeMillis(), retention.maxSizeBytes()))
                 .join();
     }

@@ -264,7 +264,7 @@ public final class SegmentCommands {
         RetentionPolicy retention = segment.retention();
         printer.printResult(
                 segment,
-                "%s\tid=%s startOffset=%s length=%s sealed=%s%s%s%s%s"
+                "%s\tid=%s startOffset=%s length=%s sealed=%s%s%s%s%s%s"
                         .formatted(
                                 segment.name(),
                                 segment.segmentId(),
@@ -272,6 +272,7 @@ public final class SegmentCommands {
                                 segment.length(),
                                 segment.sealed(),
                                 segment.suspended() ? " suspended=true" : "",
+                                segment.importOpen() ? " importOpen=true" : "",
                                 formatFork(segment.fork()),
                                 retention.maxAgeMillis() == 0 ? "" : " maxAgeMillis=" + retention.maxAgeMillis(),
                                 retention.maxSizeBytes() == 0 ? "" : " maxSizeBytes=" + retention.maxSizeBytes()));

@@ -11,7 +11,7 @@ public enum ErrorCode {
     SEGMENT_NOT_FOUND,
     SEGMENT_EXISTS,
     SEGMENT_SEALED,
-    /** A repair has suspended the segment, and no operator has resolved it. The exception's offset is the stored length. */
+    /** A repair has suspended the segment and no operator has resolved it, or its import is open. The exception's offset is the stored length. */
     SEGMENT_SUSPENDED,
     /** A hold refuses the removal of the segment's bytes, or a pin their erasure. */
     SEGMENT_HELD,

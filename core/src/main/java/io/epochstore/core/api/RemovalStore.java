@@ -13,6 +13,7 @@ public interface RemovalStore {
      * A segment with removals in their grace period. All its bytes from {@code startOffset} to {@code length} are stored.
      *
      * @param held whether a hold suspends the end of the grace periods
+     * @param importOpen whether it is an unfinished copy
      */
     record Recoverable(
             long segmentId,
@@ -21,7 +22,8 @@ public interface RemovalStore {
             long startOffset,
             long length,
             boolean held,
-            List<Removal> removals) {}
+            List<Removal> removals,
+            boolean importOpen) {}
 
     /** Part of a result. {@code nextCursor} continues it, or is 0 after the last page. A page may be empty. */
     record Page<T>(List<T> items, long nextCursor) {}

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * What the restore of one segment needs besides appends. Thread-safe and non-blocking. Every call is idempotent.
  *
- * <p>An import lasts until the segment's retention policy is first set, which also refuses any delayed copy of its requests.
+ * <p>The segment's row states that its import is open. Its end also refuses any delayed copy of its requests.
  */
 public interface SegmentImports {
     /** States that the append which ends at {@code endOffset} committed at {@code timeMillis}. */
@@ -27,10 +27,20 @@ public interface SegmentImports {
         public static final int MAX_COMMIT_TIME_COUNT = 2048;
     }
 
-    /** Like {@link SegmentStore#createSegment}, for a segment without retention limits whose first byte has {@code startOffset}. */
+    /**
+     * Like {@link SegmentStore#createSegment}, for a segment without retention limits whose first byte has {@code startOffset}. For a segment
+     * that {@code creationToken} has created, it continues the import unless that has ended, and returns the current state.
+     *
+     * @param exclusive whether only {@link #finishImport} ends the import. Until then the segment accepts only its deletion, metadata with
+     *     the token, and writers whose ids have the token as their low 64 bits. Otherwise any change of the retention policy ends it
+     */
     CompletableFuture<SegmentInfo> beginImport(
-            String name, long startOffset, long creationToken, OptionalLong expectedVersion);
+            String name, long startOffset, long creationToken, boolean exclusive, OptionalLong expectedVersion);
 
-    /** Applies {@code metadata}, or fails with {@link ErrorCode#SEGMENT_EXISTS} if the import has ended. */
-    CompletableFuture<Void> importMetadata(long segmentId, Metadata metadata);
+    /** Applies {@code metadata}, or fails with {@link ErrorCode#SEGMENT_EXISTS} unless an import is open. Only an exclusive one checks the token. */
+    CompletableFuture<Void> importMetadata(long segmentId, long creationToken, Metadata metadata);
+
+    /** Seals the segment if {@code seal}, sets its policy and ends its import, in one commit. It does not change a finished import. */
+    CompletableFuture<SegmentInfo> finishImport(
+            long segmentId, long creationToken, boolean seal, RetentionPolicy retention);
 }

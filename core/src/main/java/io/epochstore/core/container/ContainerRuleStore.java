@@ -4,7 +4,6 @@ import io.epochstore.core.api.RuleStore;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.write.command.ChangeRulesCommand;
-import io.epochstore.core.write.command.CreateCommand;
 import io.epochstore.runtime.Futures;
 import java.util.List;
 import java.util.OptionalLong;
@@ -26,9 +25,7 @@ record ContainerRuleStore(SegmentContainer container) implements RuleStore {
     @Override
     public CompletableFuture<SegmentInfo> createSegmentWithDefaults(
             String name, long creationToken, OptionalLong expectedVersion) {
-        var command = new CreateCommand(
-                name, /* requestedRetention= */ null, creationToken, /* startOffset= */ 0, expectedVersion);
-        return container.getIds().convertValue(container.submitCommand(command), container.getIds()::convertInfo);
+        return container.submitCreation(name, /* retention= */ null, creationToken, expectedVersion);
     }
 
     /** Unlike a dependent stage, the result fails with the cause itself. */

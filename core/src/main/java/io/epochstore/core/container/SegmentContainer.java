@@ -33,6 +33,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.api.Termination;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
+import io.epochstore.core.format.metadata.ImportState;
 import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.read.query.SegmentQueries;
 import io.epochstore.core.read.tail.TailSubscriber;
@@ -56,6 +57,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Translates each call of the API into a command, a query or a lifecycle transition. */
 record SegmentContainer(ContainerLifecycle lifecycle, Duration gracePeriod, NameScope scope, String tenant)
@@ -82,10 +84,45 @@ record SegmentContainer(ContainerLifecycle lifecycle, Duration gracePeriod, Name
     @Override
     public CompletableFuture<SegmentInfo> createSegment(
             String name, RetentionPolicy retention, long creationToken, OptionalLong expectedVersion) {
-        return getIds().convertValue(
-                        submitCommand(new CreateCommand(
-                                name, retention, creationToken, /* startOffset= */ 0, expectedVersion)),
-                        getIds()::convertInfo);
+        return submitCreation(name, retention, creationToken, expectedVersion);
+    }
+
+    /** A null {@code retention} selects the default of the name's prefix. A retry returns the empty segment too, with its current policy. */
+    CompletableFuture<SegmentInfo> submitCreation(
+            String name, @Nullable RetentionPolicy retention, long creationToken, OptionalLong expectedVersion) {
+        return submitCreation(
+                new CreateCommand(
+                        name, retention, creationToken, /* startOffset= */ 0, ImportState.NONE, expectedVersion),
+                // A deletion may follow the retry's command, and the creation has succeeded nonetheless.
+                created -> getSegmentInfo(created.segmentId())
+                        .thenApply(current -> new SegmentInfo(
+                                created.segmentId(),
+                                name,
+                                0,
+                                0,
+                                /* sealed= */ false,
+                                current.retention(),
+                                current.retentionVersion()))
+                        .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof ContainerException refusal
+                                        && refusal.getCode() == ErrorCode.SEGMENT_NOT_FOUND
+                                ? CompletableFuture.completedFuture(created)
+                                : CompletableFuture.failedFuture(failure)));
+    }
+
+    /** The state machine loads no segment row for a creation, so {@code loadExisting} returns the state that a retry finds. */
+    private CompletableFuture<SegmentInfo> submitCreation(
+            CreateCommand command, Function<SegmentInfo, CompletableFuture<SegmentInfo>> loadExisting) {
+        var result = new CompletableFuture<SegmentInfo>();
+        Futures.addCallback(
+                submitCommand(command).thenCompose(creation -> {
+                    SegmentInfo segment = getIds().convertInfo(creation.segment());
+                    return creation.existed()
+                            ? loadExisting.apply(segment)
+                            : CompletableFuture.completedFuture(segment);
+                }),
+                result::complete,
+                result::completeExceptionally);
+        return result;
     }
 
     @Override
@@ -316,20 +353,34 @@ record SegmentContainer(ContainerLifecycle lifecycle, Duration gracePeriod, Name
         return new SegmentImports() {
             @Override
             public CompletableFuture<SegmentInfo> beginImport(
-                    String name, long startOffset, long creationToken, OptionalLong expectedVersion) {
-                return getIds().convertValue(
-                                submitCommand(new CreateCommand(
-                                        name, RetentionPolicy.KEEP_ALL, creationToken, startOffset, expectedVersion)),
-                                getIds()::convertInfo);
+                    String name,
+                    long startOffset,
+                    long creationToken,
+                    boolean exclusive,
+                    OptionalLong expectedVersion) {
+                ImportState state = exclusive ? ImportState.EXCLUSIVE : ImportState.SHARED;
+                return submitCreation(
+                        new CreateCommand(
+                                name, RetentionPolicy.KEEP_ALL, creationToken, startOffset, state, expectedVersion),
+                        created -> submitSegmentCommand(
+                                created.segmentId(), SegmentCommand.forImportResumption(created.segmentId(), state)));
             }
 
             @Override
-            public CompletableFuture<Void> importMetadata(long segmentId, Metadata metadata) {
+            public CompletableFuture<SegmentInfo> finishImport(
+                    long segmentId, long creationToken, boolean seal, RetentionPolicy retention) {
+                return submitSegmentCommand(
+                        segmentId,
+                        SegmentCommand.forImportCompletion(segmentId, creationToken, seal, retention, gracePeriod));
+            }
+
+            @Override
+            public CompletableFuture<Void> importMetadata(long segmentId, long creationToken, Metadata metadata) {
                 var result = new CompletableFuture<Void>();
                 Futures.addCallback(
                         getIds().convertResult(
                                         segmentId,
-                                        submitCommand(new ImportAttributesCommand(segmentId, metadata)),
+                                        submitCommand(new ImportAttributesCommand(segmentId, creationToken, metadata)),
                                         storedId -> storedId)
                                 .thenCompose(storedId -> metadata.commitTimes().isEmpty()
                                         ? CompletableFuture.completedFuture(null)

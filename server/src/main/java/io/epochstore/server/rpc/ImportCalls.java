@@ -29,6 +29,7 @@ record ImportCalls(RequestRouter router, CallContext call) {
                                 request.getName(),
                                 request.getStartOffset(),
                                 request.getCreationToken(),
+                                request.getExclusive(),
                                 Calls.toOptional(request.hasExpectedVersion(), request.getExpectedVersion())),
                 segment -> completeCall(
                         responses, response.setSegmentId(segment.segmentId()).build()),
@@ -40,7 +41,9 @@ record ImportCalls(RequestRouter router, CallContext call) {
         router.dispatchRequest(
                 call,
                 Routing.getContainerOfSegment(request.getSegmentId()),
-                container -> container.getImports().importMetadata(request.getSegmentId(), toMetadata(request)),
+                container -> container
+                        .getImports()
+                        .importMetadata(request.getSegmentId(), request.getCreationToken(), toMetadata(request)),
                 _ -> completeCall(responses, response.build()),
                 error -> completeCall(responses, response.setError(error).build()));
     }

@@ -22,7 +22,8 @@ final class RemovalMessages {
                 .setDeleted(segment.deleted())
                 .setStartOffset(segment.startOffset())
                 .setLength(segment.length())
-                .setHeld(segment.held());
+                .setHeld(segment.held())
+                .setImportOpen(segment.importOpen());
         for (Removal removal : segment.removals()) {
             description
                     .addRemovalsBuilder()

@@ -184,10 +184,18 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
         respondWithSegment(
                 call,
                 getContainerOfSegment(request.getSegmentId()),
-                container -> container.setRetention(
-                        request.getSegmentId(),
-                        toPolicy(request.getRetention()),
-                        OptionalLong.of(request.getExpectedVersion())),
+                container -> request.hasImportCompletion()
+                        ? container
+                                .getImports()
+                                .finishImport(
+                                        request.getSegmentId(),
+                                        request.getImportCompletion().getCreationToken(),
+                                        request.getImportCompletion().getSeal(),
+                                        toPolicy(request.getRetention()))
+                        : container.setRetention(
+                                request.getSegmentId(),
+                                toPolicy(request.getRetention()),
+                                OptionalLong.of(request.getExpectedVersion())),
                 responses);
     }
 
@@ -374,6 +382,7 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                 .setLength(segment.length())
                 .setSealed(segment.sealed())
                 .setSuspended(segment.suspended())
+                .setImportOpen(segment.importOpen())
                 .setRetentionVersion(segment.retentionVersion())
                 .setRetention(RetentionLimits.newBuilder()
                         .setMaxAgeMillis(segment.retention().maxAgeMillis())

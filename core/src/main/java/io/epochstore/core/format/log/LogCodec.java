@@ -42,6 +42,7 @@ final class LogCodec {
     private static final int START_GRACE = 28;
     private static final int DEFER_GRACE = 29;
     private static final int END_GRACE = 30;
+    private static final int OPEN_IMPORT = 31;
 
     private static final int TYPICAL_OPERATION_BYTES = 48;
 
@@ -135,6 +136,7 @@ final class LogCodec {
                         .writeVarLong(start.graceMillis());
             case LogOperation.DeferGrace _ -> writer.writeByte(DEFER_GRACE);
             case LogOperation.EndGrace end -> writer.writeByte(END_GRACE).writeVarLong(end.offset());
+            case LogOperation.OpenImport open -> writer.writeByte(OPEN_IMPORT).writeBoolean(open.exclusive());
             case SealSegment _ -> writer.writeByte(SEAL_SEGMENT);
             case TruncateSegment truncate -> writer.writeByte(TRUNCATE_SEGMENT).writeVarLong(truncate.startOffset());
             case DeleteSegment delete -> writer.writeByte(DELETE_SEGMENT).writeString(delete.name());
@@ -201,6 +203,7 @@ final class LogCodec {
                         reader.readVarLong());
             case DEFER_GRACE -> new LogOperation.DeferGrace(segmentId);
             case END_GRACE -> new LogOperation.EndGrace(segmentId, reader.readVarLong());
+            case OPEN_IMPORT -> new LogOperation.OpenImport(segmentId, reader.readBoolean());
             case SEAL_SEGMENT -> new SealSegment(segmentId);
             case TRUNCATE_SEGMENT -> new TruncateSegment(segmentId, reader.readVarLong());
             case DELETE_SEGMENT -> new DeleteSegment(segmentId, reader.readString());

@@ -81,7 +81,10 @@ public sealed interface LogOperation {
     /** Gives up the removed bytes below {@code offset}. No other operation can follow a deletion. */
     record EndGrace(long segmentId, long offset) implements GraceOperation {}
 
-    /** Replaces a segment's retention policy. */
+    /** Marks a segment as an unfinished copy. If {@code exclusive}, only requests with its creation token may change it. */
+    record OpenImport(long segmentId, boolean exclusive) implements LogOperation {}
+
+    /** Replaces a segment's retention policy, and ends its import. */
     record SetRetention(long segmentId, RetentionPolicy retention) implements LogOperation {}
 
     /**

@@ -32,6 +32,8 @@ public final class RowCodec {
     private static final int WRITER_DIGEST_TAG = 2;
     private static final int SEGMENT_SUSPENSION_TAG = 5;
     private static final int SEGMENT_GRACE_TAG = 19;
+    private static final int SEGMENT_IMPORT_TAG = 31;
+    private static final int SEGMENT_INITIAL_OFFSET_TAG = 32;
     private static final int PACK_PAGE_KEY_BYTES = 1 + 4 * Long.BYTES;
     private static final int EXTENT_ZSTD_ENCODING_TAG = 10;
     private static final int PACK_INLINE_EXTENTS_TAG = 13;
@@ -41,6 +43,7 @@ public final class RowCodec {
             List.of(SegmentRow.State.OPEN, SegmentRow.State.SEALED, SegmentRow.State.DELETED);
 
     private static final List<Suspension> SUSPENSIONS = List.of(Suspension.values());
+    private static final List<ImportState> IMPORT_STATES = List.of(ImportState.values());
 
     private final int containerId;
     private final String sourceName;
@@ -129,6 +132,14 @@ public final class RowCodec {
         if (!segment.grace().equals(GracePeriods.NONE)) {
             TaggedFields.writeField(value, SEGMENT_GRACE_TAG, segment.grace()::writeTo);
         }
+        if (segment.isImportOpen()) {
+            TaggedFields.writeField(
+                    value, SEGMENT_IMPORT_TAG, field -> field.writeByte(IMPORT_STATES.indexOf(segment.importState())));
+        }
+        if (segment.initialStartOffset() > 0) {
+            TaggedFields.writeField(
+                    value, SEGMENT_INITIAL_OFFSET_TAG, field -> field.writeVarLong(segment.initialStartOffset()));
+        }
         return new Row(Table.SEGMENTS.encodeKey(segment.segmentId()), value.toByteArray());
     }
 
@@ -147,12 +158,17 @@ public final class RowCodec {
             if (!value.hasRemaining()) {
                 return segment;
             }
-            TaggedFields fields = TaggedFields.readFrom(value, SEGMENT_SUSPENSION_TAG, SEGMENT_GRACE_TAG);
+            TaggedFields fields = TaggedFields.readFrom(
+                    value, SEGMENT_SUSPENSION_TAG, SEGMENT_GRACE_TAG, SEGMENT_IMPORT_TAG, SEGMENT_INITIAL_OFFSET_TAG);
             return segment.toBuilder()
                     .setSuspension(fields.readField(SEGMENT_SUSPENSION_TAG, field -> SUSPENSIONS.get(field.readByte()))
                             .orElse(Suspension.NONE))
                     .setGrace(fields.readField(SEGMENT_GRACE_TAG, GracePeriods::readFrom)
                             .orElse(GracePeriods.NONE))
+                    .setImportState(fields.readField(SEGMENT_IMPORT_TAG, field -> IMPORT_STATES.get(field.readByte()))
+                            .orElse(ImportState.NONE))
+                    .setInitialStartOffset(fields.readField(SEGMENT_INITIAL_OFFSET_TAG, BinaryReader::readVarLong)
+                            .orElse(0L))
                     .build();
         });
     }

@@ -82,6 +82,7 @@ public final class RuleSet {
         return segment.state() == SegmentRow.State.SEALED
                 && segment.isEmpty()
                 && !segment.isSuspended()
+                && !segment.isImportOpen()
                 && !isHeld(segment.name())
                 && findLongestMatch(segment.name(), SegmentRule.Defaults.class)
                         .filter(SegmentRule.Defaults::deletesEmptySegments)

@@ -14,6 +14,8 @@ import java.util.Optional;
  * @param lastCommitTimeMillis the commit time of the last append, or 0; no later append may have a lower one
  * @param retentionVersion increases by one whenever {@code retention} is set
  * @param suspension only a repair changes it
+ * @param importState a deletion does not change it
+ * @param initialStartOffset the start offset at the creation; 0 in a row of format 8 or earlier
  */
 public record SegmentRow(
         long segmentId,
@@ -26,7 +28,9 @@ public record SegmentRow(
         long lastCommitTimeMillis,
         long retentionVersion,
         Suspension suspension,
-        GracePeriods grace) {
+        GracePeriods grace,
+        ImportState importState,
+        long initialStartOffset) {
     public static final long FIRST_RETENTION_VERSION = 1;
 
     /** The life cycle of a segment. */
@@ -64,7 +68,9 @@ public record SegmentRow(
                 lastCommitTimeMillis,
                 retentionVersion,
                 Suspension.NONE,
-                GracePeriods.NONE);
+                GracePeriods.NONE,
+                ImportState.NONE,
+                /* initialStartOffset= */ 0);
     }
 
     /** Creates the row of a segment that still has the retention policy of its creation. */
@@ -115,6 +121,15 @@ public record SegmentRow(
         return suspension != Suspension.NONE;
     }
 
+    public boolean isImportOpen() {
+        return importState != ImportState.NONE;
+    }
+
+    /** Returns whether the row can be that of an unfinished import, which format 8 and earlier stored like any other segment. */
+    public boolean canOpenImport() {
+        return retentionVersion == FIRST_RETENTION_VERSION && retention.equals(RetentionPolicy.KEEP_ALL);
+    }
+
     /** Returns whether the segment retains no byte. */
     public boolean isEmpty() {
         return isDeleted() || startOffset == length;
@@ -154,6 +169,8 @@ public record SegmentRow(
         private long retentionVersion;
         private Suspension suspension;
         private GracePeriods grace;
+        private ImportState importState;
+        private long initialStartOffset;
 
         private Builder(SegmentRow base) {
             this.base = base;
@@ -166,6 +183,8 @@ public record SegmentRow(
             retentionVersion = base.retentionVersion;
             suspension = base.suspension;
             grace = base.grace;
+            importState = base.importState;
+            initialStartOffset = base.initialStartOffset;
         }
 
         public Builder setName(String newName) {
@@ -188,10 +207,11 @@ public record SegmentRow(
             return this;
         }
 
-        /** Sets the policy and increments its version. */
+        /** Sets the policy and increments its version, which ends an import. */
         public Builder replaceRetention(RetentionPolicy newRetention) {
             retention = newRetention;
             retentionVersion++;
+            importState = ImportState.NONE;
             return this;
         }
 
@@ -210,6 +230,16 @@ public record SegmentRow(
             return this;
         }
 
+        public Builder setImportState(ImportState newState) {
+            importState = newState;
+            return this;
+        }
+
+        public Builder setInitialStartOffset(long offset) {
+            initialStartOffset = offset;
+            return this;
+        }
+
         public SegmentRow build() {
             return new SegmentRow(
                     base.segmentId,
@@ -222,7 +252,9 @@ public record SegmentRow(
                     lastCommitTimeMillis,
                     retentionVersion,
                     suspension,
-                    grace);
+                    grace,
+                    importState,
+                    initialStartOffset);
         }
     }
 }

@@ -74,6 +74,7 @@ final class PrefixState {
                 case LogOperation.CreateSegment _,
                         LogOperation.TruncateSegment _,
                         LogOperation.SetRetention _,
+                        LogOperation.OpenImport _,
                         LogOperation.ChangeRule _,
                         LogOperation.GraceOperation _,
                         LogOperation.WriterOperation _,

@@ -86,7 +86,8 @@ public final class RecoveryQueries {
                                     row.getStoredStartOffset(),
                                     row.length(),
                                     rules.isHeld(row.name()),
-                                    row.grace().listContiguousRemovals(row.length() - row.getRetainedBytes())))
+                                    row.grace().listContiguousRemovals(row.length() - row.getRetainedBytes()),
+                                    row.isImportOpen()))
                             .toList(),
                     segmentIds.size() < RemovalStore.MAX_PAGE_SIZE ? 0 : segmentIds.getLast() + 1);
         });

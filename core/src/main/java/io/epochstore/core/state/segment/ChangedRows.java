@@ -105,6 +105,7 @@ public final class ChangedRows {
                     LogOperation.StartGrace _,
                     LogOperation.DeferGrace _,
                     LogOperation.SetRetention _,
+                    LogOperation.OpenImport _,
                     LogOperation.WriterOperation _,
                     LogOperation.AttributeOperation _ -> {}
         }

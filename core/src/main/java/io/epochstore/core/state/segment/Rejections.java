@@ -7,6 +7,7 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.NameScope;
+import io.epochstore.core.format.metadata.ImportState;
 import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.Suspension;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +91,24 @@ public final class Rejections {
     public static void checkNotSuspended(SegmentState segment) {
         if (segment.isSuspended()) {
             throw newSuspended(segment, "accepts no mutation");
+        }
+    }
+
+    /** Throws if an exclusive import refuses the changes of other callers. */
+    public static void checkNotImporting(SegmentState segment) {
+        if (segment.getImportState() == ImportState.EXCLUSIVE) {
+            throw new ContainerException(
+                    ErrorCode.SEGMENT_SUSPENDED,
+                    "segment '%s' is an unfinished copy; wait for its restore or recovery, repeat that command, or delete the segment"
+                            .formatted(segment.getName()),
+                    segment.getLength());
+        }
+    }
+
+    /** Like {@link #checkNotImporting}, for a request that states {@code creationToken}. */
+    public static void checkImportToken(SegmentState segment, long creationToken) {
+        if (creationToken != segment.getCreationToken()) {
+            checkNotImporting(segment);
         }
     }
 

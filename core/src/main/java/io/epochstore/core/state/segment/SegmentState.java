@@ -8,8 +8,10 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.GracePeriods;
+import io.epochstore.core.format.metadata.ImportState;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Suspension;
+import java.util.Optional;
 
 /** A segment row with later log operations applied by {@link SegmentTransition}. Not thread-safe. */
 public final class SegmentState {
@@ -117,6 +119,10 @@ public final class SegmentState {
         return row.isSuspended();
     }
 
+    public ImportState getImportState() {
+        return row.importState();
+    }
+
     public boolean isDeleted() {
         return row.isDeleted();
     }
@@ -140,6 +146,8 @@ public final class SegmentState {
                 isSealed(),
                 getRetention(),
                 getRetentionVersion(),
-                isSuspended());
+                isSuspended(),
+                row.isImportOpen(),
+                Optional.empty());
     }
 }

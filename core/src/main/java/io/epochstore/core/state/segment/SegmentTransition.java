@@ -2,6 +2,7 @@ package io.epochstore.core.state.segment;
 
 import io.epochstore.core.api.Removal;
 import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.metadata.ImportState;
 import io.epochstore.core.format.metadata.SegmentRow;
 
 /**
@@ -15,14 +16,15 @@ public final class SegmentTransition {
     /** Returns the row of the empty segment that {@code create} creates. */
     public static SegmentRow createRow(LogOperation.CreateSegment create) {
         return new SegmentRow(
-                create.segmentId(),
-                create.name(),
-                create.creationToken(),
-                SegmentRow.State.OPEN,
-                create.startOffset(),
-                create.startOffset(),
-                create.retention(),
-                0);
+                        create.segmentId(),
+                        create.name(),
+                        create.creationToken(),
+                        SegmentRow.State.OPEN,
+                        create.startOffset(),
+                        create.startOffset(),
+                        create.retention(),
+                        0)
+                .toBuilder().setInitialStartOffset(create.startOffset()).build();
     }
 
     /** Returns {@code row} after {@code operation}. {@code commitTimeMillis} dates a removal; the caller sets the row's last commit time. */
@@ -39,6 +41,13 @@ public final class SegmentTransition {
                 row.toBuilder().setStartOffset(truncate.startOffset()).build();
             case LogOperation.SetRetention change ->
                 row.toBuilder().replaceRetention(change.retention()).build();
+            // A repair may replay it on a later row.
+            case LogOperation.OpenImport open ->
+                row.canOpenImport()
+                        ? row.toBuilder()
+                                .setImportState(open.exclusive() ? ImportState.EXCLUSIVE : ImportState.SHARED)
+                                .build()
+                        : row;
             case LogOperation.StartGrace start ->
                 row.toBuilder()
                         .setGrace(row.grace()

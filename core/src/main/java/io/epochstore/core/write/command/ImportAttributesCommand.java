@@ -6,7 +6,6 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.SegmentImports;
 import io.epochstore.core.format.log.LogOperation;
-import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.write.commit.Charges;
@@ -15,10 +14,12 @@ import java.util.function.LongUnaryOperator;
 /** Validates a batch of an import, and puts its attributes as they are. The result is the segment's stored id. */
 public final class ImportAttributesCommand extends Command<Long> {
     private final SegmentImports.Metadata metadata;
+    private final long creationToken;
     private long segmentId;
 
-    public ImportAttributesCommand(long segmentId, SegmentImports.Metadata metadata) {
+    public ImportAttributesCommand(long segmentId, long creationToken, SegmentImports.Metadata metadata) {
         this.segmentId = segmentId;
+        this.creationToken = creationToken;
         this.metadata = metadata;
     }
 
@@ -63,11 +64,16 @@ public final class ImportAttributesCommand extends Command<Long> {
         SegmentState segment = machine.requireSegment(segmentId);
         segment.checkAccess(getScope());
         Rejections.checkNotSuspended(segment);
-        if (segment.getRetentionVersion() != SegmentRow.FIRST_RETENTION_VERSION) {
+        Rejections.checkImportToken(segment, creationToken);
+        // Earlier clients take the refusal of an empty batch for a finished import, also if a node of format 8 began
+        // it.
+        boolean isProbe =
+                metadata.equals(SegmentImports.Metadata.NONE) && segment.toRow().canOpenImport();
+        if (!segment.toRow().isImportOpen() && !isProbe) {
             throw new ContainerException(
                     ErrorCode.SEGMENT_EXISTS,
-                    "segment '" + segment.getName()
-                            + "' already exists: its restore has finished, or its retention was set meanwhile");
+                    "segment '%s' has no open import; repeat the command if the cluster was upgraded while it ran"
+                            .formatted(segment.getName()));
         }
         machine.getAttributes()
                 .applyOperations(

@@ -6,11 +6,13 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.metadata.GracePeriods;
+import io.epochstore.core.format.metadata.ImportState;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.write.commit.Charges;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
@@ -40,6 +42,14 @@ public final class SegmentCommand extends Command<SegmentInfo> {
         return new SegmentCommand(segmentId, ANY_EPOCH, /* needsRules= */ false, planner);
     }
 
+    /** Returns {@code planner} for a change that an exclusive import refuses. */
+    private static Planner refuseDuringImport(Planner planner) {
+        return (segment, machine) -> {
+            Rejections.checkNotImporting(segment);
+            return planner.planOperations(segment, machine);
+        };
+    }
+
     /** Returns a command whose operations remove bytes, which a hold refuses. */
     private static SegmentCommand forRemoval(long segmentId, long requiredEpoch, Planner planner) {
         return new SegmentCommand(
@@ -56,18 +66,39 @@ public final class SegmentCommand extends Command<SegmentInfo> {
     }
 
     public static SegmentCommand forSeal(long segmentId) {
+        return forChange(segmentId, refuseDuringImport((segment, _) -> planSeal(segment)));
+    }
+
+    /** Continues the import of a segment that the caller's token has created, unless it has ended. */
+    public static SegmentCommand forImportResumption(long segmentId, ImportState state) {
         return forChange(
                 segmentId,
-                (segment, _) ->
-                        segment.isSealed() ? List.of() : List.of(new LogOperation.SealSegment(segment.getId())));
+                (segment, _) -> segment.toRow().canOpenImport() && segment.getImportState() != state
+                        ? List.of(new LogOperation.OpenImport(segment.getId(), state == ImportState.EXCLUSIVE))
+                        : List.of());
+    }
+
+    public static SegmentCommand forImportCompletion(
+            long segmentId, long creationToken, boolean seal, RetentionPolicy retention, Duration grace) {
+        return forChange(segmentId, (segment, _) -> {
+            if (creationToken != segment.getCreationToken()) {
+                throw Rejections.newInvalidArgument("creationToken is not that of segment " + segment.getId());
+            }
+            if (!segment.toRow().canOpenImport()) {
+                return List.of();
+            }
+            List<LogOperation> operations = new ArrayList<>(seal ? planSeal(segment) : List.of());
+            operations.addAll(planSetRetention(segment, retention, segment.getRetentionVersion(), grace));
+            return operations;
+        });
     }
 
     public static SegmentCommand forTruncate(long segmentId, long offset, Duration grace) {
         return forRemoval(
                 segmentId,
                 ANY_EPOCH,
-                (segment, _) ->
-                        addGrace(planTruncate(segment, offset), segment, Removal.Cause.TRUNCATION, offset, grace));
+                refuseDuringImport((segment, _) ->
+                        addGrace(planTruncate(segment, offset), segment, Removal.Cause.TRUNCATION, offset, grace)));
     }
 
     /**
@@ -101,8 +132,8 @@ public final class SegmentCommand extends Command<SegmentInfo> {
             long segmentId, RetentionPolicy retention, OptionalLong expectedVersion, Duration grace) {
         return forChange(
                 segmentId,
-                (segment, _) -> planSetRetention(
-                        segment, retention, expectedVersion.orElse(segment.getRetentionVersion()), grace));
+                refuseDuringImport((segment, _) -> planSetRetention(
+                        segment, retention, expectedVersion.orElse(segment.getRetentionVersion()), grace)));
     }
 
     public static SegmentCommand forDelete(long segmentId, Duration grace) {
@@ -126,6 +157,10 @@ public final class SegmentCommand extends Command<SegmentInfo> {
         var start = new LogOperation.StartGrace(
                 segment.getId(), cause, segment.getStartOffset(), endOffset, grace.toMillis());
         return List.of(start, Iterables.getOnlyElement(removal));
+    }
+
+    private static List<LogOperation> planSeal(SegmentState segment) {
+        return segment.isSealed() ? List.of() : List.of(new LogOperation.SealSegment(segment.getId()));
     }
 
     private static List<LogOperation> planDelete(SegmentState segment) {

@@ -2,6 +2,7 @@ package io.epochstore.core.write.command;
 
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.NameScope;
+import io.epochstore.core.format.metadata.ImportState;
 import io.epochstore.core.format.metadata.RowCodec;
 import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.format.table.Row;
@@ -15,10 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class SegmentRows extends RowTable<Long, SegmentState> {
     private static final int LENGTH = 0;
 
-    /** {@link #NOT_OPEN}, or else the id of the latest scope that contained the name, so that further appends decode nothing. */
+    /** {@link #NOT_OPEN}, {@link #IMPORTING}, or else the id of the latest scope that contained the name, so that further appends decode nothing. */
     private static final int ACCESS = 1;
 
     private static final long NOT_OPEN = 0;
+    private static final long IMPORTING = -1;
     private static final long UNRESTRICTED_SCOPE_ID = 1;
     private static final int MAX_SCOPE_COUNT = 256;
 
@@ -45,15 +47,20 @@ final class SegmentRows extends RowTable<Long, SegmentState> {
         }
     }
 
-    /** Returns the row of a pinned segment, or throws if it does not exist, is outside {@code scope} or is suspended. */
+    /** Returns the row of a pinned segment, or throws if it does not exist, is outside {@code scope}, is suspended, or is being imported by another writer. */
     @SuppressWarnings("ReferenceEquality") // Identity is only a shortcut for the comparison of names.
-    int requireRow(long segmentId, NameScope scope) {
+    int requireRow(long segmentId, long writerIdLow, NameScope scope) {
         int row = findSegment(segmentId);
-        if (!exists(row) || !isOpen(row) || (scope != NameScope.ALL && getValue(row, ACCESS) != getScopeId(scope))) {
+        if (!exists(row)
+                || getValue(row, ACCESS) < UNRESTRICTED_SCOPE_ID
+                || (scope != NameScope.ALL && getValue(row, ACCESS) != getScopeId(scope))) {
             SegmentState segment = requireSegment(segmentId);
             segment.checkAccess(scope);
             Rejections.checkNotSuspended(segment);
-            setValue(row, ACCESS, isOpen(row) ? getScopeId(scope) : NOT_OPEN);
+            Rejections.checkImportToken(segment, writerIdLow);
+            if (getValue(row, ACCESS) >= UNRESTRICTED_SCOPE_ID) {
+                setValue(row, ACCESS, getScopeId(scope));
+            }
         }
         return row;
     }
@@ -114,7 +121,8 @@ final class SegmentRows extends RowTable<Long, SegmentState> {
     Object encodeValue(int row, SegmentState segment) {
         setLength(row, segment.getLength());
         boolean isOpen = !segment.isSealed() && !segment.isDeleted() && !segment.isSuspended();
-        setValue(row, ACCESS, isOpen ? UNRESTRICTED_SCOPE_ID : NOT_OPEN);
+        long openAccess = segment.getImportState() == ImportState.EXCLUSIVE ? IMPORTING : UNRESTRICTED_SCOPE_ID;
+        setValue(row, ACCESS, isOpen ? openAccess : NOT_OPEN);
         return RowCodec.encodeSegment(segment.toRow()).getValue();
     }
 

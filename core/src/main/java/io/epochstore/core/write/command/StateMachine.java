@@ -90,28 +90,34 @@ final class StateMachine {
         return rows.segments.findState(segmentId);
     }
 
-    /** Returns the id of the new segment, or of the one that an earlier attempt with the same token created. */
-    long createSegment(
+    /** Returns the id of the segment that an earlier attempt with {@code creationToken} created. Throws if the pinned name has another. */
+    OptionalLong findCreatedSegment(String name, long creationToken) {
+        NameRows.Binding existing = rows.names.findBinding(name).orElse(null);
+        if (existing == null) {
+            return OptionalLong.empty();
+        }
+        if (creationToken == 0 || existing.creationToken() != creationToken) {
+            throw new ContainerException(ErrorCode.SEGMENT_EXISTS, "segment '" + name + "' already exists");
+        }
+        return OptionalLong.of(existing.segmentId());
+    }
+
+    /** Creates a segment under a free name. */
+    SegmentState createSegment(
             String name,
             RetentionPolicy retention,
             long creationToken,
             long startOffset,
             OptionalLong expectedVersion,
             long commandSerial) {
-        NameRows.Binding existing = rows.names.findBinding(name).orElse(null);
-        if (existing != null) {
-            if (creationToken != 0 && existing.creationToken() == creationToken) {
-                return existing.segmentId();
-            }
-            throw new ContainerException(ErrorCode.SEGMENT_EXISTS, "segment '" + name + "' already exists");
-        }
         expectedVersion.ifPresent(version -> nameVersions.checkVersion(name, version, log.getOpenSlot()));
         long segmentId = Math.multiplyExact(nextSerial++, Format.MAX_CONTAINERS) + containerId;
         var create = new LogOperation.CreateSegment(segmentId, name, retention, creationToken, startOffset);
         rows.names.put(name, new NameRows.Binding(segmentId, creationToken), commandSerial);
-        rows.segments.put(segmentId, new SegmentState(create), commandSerial);
+        var segment = new SegmentState(create);
+        rows.segments.put(segmentId, segment, commandSerial);
         log.addOperation(create);
-        return segmentId;
+        return segment;
     }
 
     /** Returns the pinned rules. */
@@ -141,7 +147,7 @@ final class StateMachine {
     /** Succeeds on a sealed segment too, so that a restarted client can learn which of its appends were applied. */
     OpenedWriter openWriter(WriterOpening opening, long openToken, NameScope scope, long commandSerial) {
         WriterKey key = opening.key();
-        rows.segments.requireRow(key.segmentId(), scope);
+        rows.segments.requireRow(key.segmentId(), key.writerIdLow(), scope);
         int writer = writers.findOrInsertRow(key);
         long generation = writers.exists(writer) ? writers.getGeneration(writer) : 0;
         if (openToken != 0 && openToken == writers.getOpenToken(writer)) {
@@ -166,7 +172,7 @@ final class StateMachine {
 
     /** Returns false if the writer has no row, as after an earlier attempt. */
     boolean removeWriter(WriterKey key, long generation, NameScope scope, long commandSerial) {
-        rows.segments.requireRow(key.segmentId(), scope);
+        rows.segments.requireRow(key.segmentId(), key.writerIdLow(), scope);
         int writer = writers.findOrInsertRow(key);
         if (!writers.exists(writer)) {
             return false;
@@ -188,7 +194,7 @@ final class StateMachine {
      * a retry succeeds.
      */
     long append(AppendColumns appends, int index, int payloadPosition, NameScope scope, long commandSerial) {
-        int segment = rows.segments.requireRow(appends.getSegmentId(index), scope);
+        int segment = rows.segments.requireRow(appends.getSegmentId(index), appends.getWriterIdLow(index), scope);
         int writer = writers.findWriter(appends, index);
         checkAcknowledgedSequence(appends, index, writer);
         checkGeneration(appends, index, writer);

@@ -39,6 +39,7 @@ public final class UpdateAttributesCommand extends Command<SegmentInfo> {
         SegmentState segment = machine.requireSegment(segmentId);
         segment.checkAccess(getScope());
         Rejections.checkNotSuspended(segment);
+        Rejections.checkNotImporting(segment);
         AttributeMachine attributes = machine.getAttributes();
         attributes.applyOperations(attributes.planOperations(segmentId, metadata, 0), serial);
         return segment.toInfo();

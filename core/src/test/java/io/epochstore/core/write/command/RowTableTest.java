@@ -147,11 +147,12 @@ class RowTableTest {
         var granted = new NameScope(List.of("a/"));
         segments.put(1L, new SegmentState(new LogOperation.CreateSegment(1, "a/x", RetentionPolicy.KEEP_ALL, 0)), 1);
         segments.put(2L, new SegmentState(new LogOperation.CreateSegment(2, "b/x", RetentionPolicy.KEEP_ALL, 0)), 1);
-        segments.requireRow(1, granted);
+        segments.requireRow(1, /* writerIdLow= */ 0, granted);
 
-        assertThatThrownBy(() -> segments.requireRow(2, granted)).isInstanceOf(ContainerException.class);
+        assertThatThrownBy(() -> segments.requireRow(2, /* writerIdLow= */ 0, granted))
+                .isInstanceOf(ContainerException.class);
         for (int count = 0; count < 1000; count++) {
-            assertThatThrownBy(() -> segments.requireRow(1, new NameScope(List.of("b/"))))
+            assertThatThrownBy(() -> segments.requireRow(1, /* writerIdLow= */ 0, new NameScope(List.of("b/"))))
                     .isInstanceOf(ContainerException.class);
         }
     }

@@ -29,7 +29,9 @@ class FixtureBucketTest {
         "7, 2, false",
         "7, 2, true",
         "8, 2, false",
-        "8, 2, true"
+        "8, 2, true",
+        "9, 2, false",
+        "9, 2, true"
     })
     void storedBucketIsReadCompactedAndCollected(int formatVersion, int journalSealCount, boolean crashed) {
         runScenario(cluster -> {
