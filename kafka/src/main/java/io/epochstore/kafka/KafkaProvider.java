@@ -3,6 +3,7 @@ package io.epochstore.kafka;
 import io.epochstore.kafka.api.BrokerContext;
 import io.epochstore.kafka.api.ErrorMapper;
 import io.epochstore.kafka.api.RequestDispatcher;
+import io.epochstore.kafka.api.TopicListings;
 import io.epochstore.kafka.group.GroupMonitor;
 import io.epochstore.kafka.group.GroupRegistry;
 import io.epochstore.kafka.group.TopicImageCache;
@@ -24,9 +25,10 @@ import io.netty.channel.ChannelHandler;
 /** Wires the Kafka protocol into a node. */
 public final class KafkaProvider implements ExtensionProvider {
     // The caches' fractions of the heap.
-    private static final int PARTITION_CACHE_DIVISOR = 32;
+    private static final int PARTITION_CACHE_DIVISOR = 12;
     private static final int GROUP_CACHE_DIVISOR = 16;
     private static final int TOPIC_CACHE_DIVISOR = 128;
+    private static final int LISTING_DIVISOR = 32;
 
     @Override
     public ExtensionProtocol startProtocol(NodeServices node) {
@@ -57,6 +59,7 @@ public final class KafkaProvider implements ExtensionProvider {
                 partitionEnds,
                 groups,
                 new TopicImageCache(catalog, environment),
+                new TopicListings(catalog, environment.scheduler(), node.heapBytes() / LISTING_DIVISOR),
                 new ErrorMapper(registry));
         var services =
                 new KafkaConnection.Services(new RequestDispatcher(context, registry), environment, node.appends());

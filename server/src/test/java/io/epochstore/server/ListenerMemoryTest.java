@@ -46,7 +46,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Clients that stall, next to one that must still be served. Each test also checks that every charge is released. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ListenerMemoryTest {
-    private static final int MAX_CONNECTIONS = 1100;
+    private static final int MAX_CONNECTIONS = 1250;
     private static final long REQUEST_BUDGET_BYTES = 192 << 20;
 
     /** The buffer of one socket read, which no budget counts. An event loop has one at a time. */
@@ -163,7 +163,7 @@ class ListenerMemoryTest {
 
     @Test
     void connectionsWithoutCallsDoNotExcludeANewClient() throws Exception {
-        for (int index = 0; index < 1050; index++) {
+        for (int index = 0; index < 1200; index++) {
             openConnection();
         }
 

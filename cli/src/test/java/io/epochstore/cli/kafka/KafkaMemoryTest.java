@@ -112,7 +112,6 @@ class KafkaMemoryTest {
                 .isEqualTo("0");
         MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(VALUE.getBytes(UTF_8)));
         List<Future<List<String>>> producers = new ArrayList<>();
-        double setUpErrorCount = readMetric("epochstore_kafka_errors_total");
         Stopwatch stall = Stopwatch.createUnstarted();
         try (var emulator = new EmulatorClient(cluster.getEmulatorEndpoint().orElseThrow());
                 ExecutorService threads = Executors.newCachedThreadPool()) {
@@ -123,7 +122,7 @@ class KafkaMemoryTest {
                 producers.add(threads.submit(() -> produceWindow(connection, partition, batch)));
             }
             waitUntilMetricExceeds("epochstore_client_memory_refusals_total.*requests", 0);
-            waitUntilMetricExceeds("epochstore_kafka_errors_total", setUpErrorCount);
+            waitUntilMetricExceeds("epochstore_kafka_errors_total", 0);
             stall.stop();
             emulator.removeFault(holdId);
         }
@@ -197,6 +196,10 @@ class KafkaMemoryTest {
     }
 
     private double readMetric(String seriesPattern) throws IOException {
+        return sumMetrics(metricsUri, seriesPattern);
+    }
+
+    static double sumMetrics(URI metricsUri, String seriesPattern) throws IOException {
         return Resources.readLines(metricsUri.toURL(), UTF_8).stream()
                 .filter(line -> line.matches(seriesPattern + ".*"))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))

@@ -40,6 +40,7 @@ public final class AppendColumns implements AutoCloseable {
     private ByteBuf payloads;
     private int payloadIndex;
     private boolean detached;
+    private long reservedBytes;
 
     /** Indexed like the appends, and null until one has metadata. */
     private @Nullable AppendMetadata @Nullable [] metadata;
@@ -129,6 +130,18 @@ public final class AppendColumns implements AutoCloseable {
 
     public int getCount() {
         return values.length / COLUMN_COUNT;
+    }
+
+    /**
+     * States that the caller holds {@code bytes} of the append budget for this batch, and releases them when {@link SegmentStore#append}
+     * has returned. The container then does not refuse the batch because other budgets have meanwhile filled the memory pool.
+     */
+    public void setReservedBytes(long bytes) {
+        reservedBytes = bytes;
+    }
+
+    public long getReservedBytes() {
+        return reservedBytes;
     }
 
     /** Returns the sum of the lengths. */

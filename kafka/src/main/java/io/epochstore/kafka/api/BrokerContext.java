@@ -42,6 +42,7 @@ public record BrokerContext(
         PartitionEnds partitionEnds,
         GroupRegistry groups,
         TopicImageCache topicImages,
+        TopicListings listings,
         ErrorMapper errors) {
     /** Bounds the tasks of one request. */
     static final int MAX_CONCURRENT_ITEMS = 32;

@@ -193,7 +193,9 @@ final class FetchOperation {
     private boolean needsMoreRecords() {
         long availableBytes =
                 items.stream().mapToLong(Item::estimateAvailableBytes).sum();
-        return availableBytes < body.minBytes() || (availableBytes == 0 && isLoading());
+        // An evicted partition reports no appends, and only a short request may retain it.
+        return (availableBytes < body.minBytes() && items.stream().noneMatch(item -> item.partition.isEvicted()))
+                || (availableBytes == 0 && isLoading());
     }
 
     private boolean isLoading() {
@@ -210,8 +212,8 @@ final class FetchOperation {
     /** Only a linearizable read that began after the request proves that an offset is beyond the end. */
     private void updateState(Item item) {
         long offset = item.query.fetchOffset();
-        CompletableFuture<Partition.State> load =
-                item.load != null ? item.load : startLoad(item, item.partition.getRecentState());
+        CompletableFuture<Partition.State> load = item.load != null ? item.load : item.partition.getRecentState();
+        item.load = load;
         if (!load.isDone()) {
             return;
         }
@@ -219,7 +221,7 @@ final class FetchOperation {
                 && load.state() == Future.State.SUCCESS
                 && offset > load.resultNow().tail().endOffset()) {
             item.confirming = true;
-            item.load = startLoad(item, item.partition.readState());
+            item.load = item.partition.readState();
             updateState(item);
             return;
         }
@@ -245,17 +247,10 @@ final class FetchOperation {
         }
     }
 
-    private CompletableFuture<Partition.State> startLoad(Item item, CompletableFuture<Partition.State> load) {
-        item.load = load;
-        if (!load.isDone()) {
-            Futures.addListener(load, this::endWait);
-        }
-        return load;
-    }
-
     /** The first partition that has records may exceed the limits by one batch, so that a consumer always makes progress. */
     private void readRecords(Deadline waitDeadline) {
-        long remainingBytes = Math.clamp(body.maxBytes(), 0, MAX_RESPONSE_BYTES);
+        long limitBytes = Math.clamp(body.maxBytes(), 0, MAX_RESPONSE_BYTES);
+        long remainingBytes = limitBytes;
         List<Item> selected = new ArrayList<>();
         for (Item item : items) {
             long availableBytes = item.estimateAvailableBytes();
@@ -269,9 +264,22 @@ final class FetchOperation {
         Deadline readDeadline = BrokerContext.createDeadline(READ_TIMEOUT);
         List<Boolean> results = context.mapInParallel(
                 request, selected, item -> tryReadPartition(item, item.equals(selected.getFirst()), readDeadline));
+        omitExcessRecords(selected, limitBytes);
         // A smaller response is progress, and the consumer's next request starts with the omitted partitions.
         if (results.contains(false) && !hasErrors && selected.stream().allMatch(item -> item.getResponseBytes() == 0)) {
             request.waitIfMemoryPermits(() -> readWhenMemoryIsFree(selected.getFirst(), waitDeadline));
+        }
+    }
+
+    /** The partitions are read in parallel, so the others' limits do not reflect an oversized first batch. */
+    private static void omitExcessRecords(List<Item> selected, long limitBytes) {
+        long totalBytes = 0;
+        for (Item item : selected) {
+            if (totalBytes > 0 && totalBytes + item.getResponseBytes() > limitBytes) {
+                item.answer.setRecords(MemoryRecords.EMPTY);
+                item.nextPosition = OptionalLong.empty();
+            }
+            totalBytes += item.getResponseBytes();
         }
     }
 

@@ -12,23 +12,18 @@ import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.security.Permission;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.ApiError;
 
 /** What the handlers of group requests share, for one request. */
 record GroupAccess(BrokerContext context, Request request) {
-    /** Leaves time for the response before a client's default request timeout of 30 s. */
-    static final Duration TIMEOUT = Duration.ofSeconds(20);
-
     /** Throws an {@link ApiException} unless {@code groupId} is valid, and the caller has {@code permission} on it. */
     void checkAccess(Permission permission, String groupId) {
         if (!request.hasPermission(permission, GroupNames.getGrantPrefix(groupId))) {
@@ -93,13 +88,14 @@ record GroupAccess(BrokerContext context, Request request) {
         return context.environment().scheduler().await(withTimeout(result));
     }
 
-    static <T> CompletableFuture<T> withTimeout(CompletableFuture<T> result) {
+    /** The operation holds the objects of the request, which therefore stay charged until {@code result} completes. */
+    <T> CompletableFuture<T> withTimeout(CompletableFuture<T> result) {
+        request.retainHeapUntil(result);
         return result.copy()
-                .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .orTimeout(GroupRegistry.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure instanceof java.util.concurrent.TimeoutException
-                                ? new CoordinatorNotAvailableException(
-                                        "the group's segment did not answer within " + TIMEOUT.toSeconds() + " s")
+                                ? GroupRegistry.newTimeout()
                                 : failure));
     }
 

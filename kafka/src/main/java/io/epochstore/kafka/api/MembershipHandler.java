@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.epochstore.kafka.group.Group;
 import io.epochstore.kafka.group.MemberContext;
+import io.epochstore.kafka.group.SubscriptionPattern;
 import io.epochstore.kafka.group.TopicImage;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.server.security.Permission;
@@ -140,12 +141,11 @@ record MembershipHandler(BrokerContext context, Request request, GroupAccess acc
                     // A node that is not the coordinator needs no image.
                     access.await(access.submitAction(body.groupId(), _ -> true));
                     TopicImage image = context.topicImages().getImage(topicNames);
-                    return GroupAccess.withTimeout(access.submitOperation(
-                            body.groupId(), access.chargeToCaller(group -> {
-                                group.updateTopics(image);
-                                return group.execute(
-                                        Group.Consistency.DURABLE, shard -> shard.consumerGroupHeartbeat(member, body));
-                            })));
+                    return access.withTimeout(access.submitOperation(body.groupId(), access.chargeToCaller(group -> {
+                        group.updateTopics(image);
+                        return group.execute(
+                                Group.Consistency.DURABLE, shard -> shard.consumerGroupHeartbeat(member, body));
+                    })));
                 },
                 error -> new ConsumerGroupHeartbeatResponseData()
                         .setErrorCode(error.error().code())
@@ -155,7 +155,7 @@ record MembershipHandler(BrokerContext context, Request request, GroupAccess acc
     private <T> CompletableFuture<T> execute(
             String groupId, Group.Consistency consistency, Group.Operation<T> operation) {
         access.checkAccess(Permission.READ, groupId);
-        return GroupAccess.withTimeout(
+        return access.withTimeout(
                 access.submitOperation(groupId, access.chargeToCaller(group -> group.execute(consistency, operation))));
     }
 
@@ -182,6 +182,9 @@ record MembershipHandler(BrokerContext context, Request request, GroupAccess acc
                                 && List.of().equals(body.topicPartitions())
                                 && (body.subscribedTopicNames() != null || body.subscribedTopicRegex() != null)),
                 "a joining member must state a rebalance timeout, a subscription and an empty assignment");
+        if (body.subscribedTopicRegex() != null) {
+            SubscriptionPattern.checkPattern(body.subscribedTopicRegex());
+        }
         if (body.serverAssignor() != null && !SERVER_ASSIGNORS.contains(body.serverAssignor())) {
             throw new UnsupportedAssignorException("group.remote.assignor must be uniform or range");
         }

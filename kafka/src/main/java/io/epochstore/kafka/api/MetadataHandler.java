@@ -2,23 +2,23 @@ package io.epochstore.kafka.api;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.ImmutableSet;
 import io.epochstore.kafka.topic.ClusterMap;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicCache;
 import io.epochstore.kafka.topic.TopicCatalog;
 import io.epochstore.kafka.topic.TopicConfig;
-import io.epochstore.kafka.wire.ProtocolViolationException;
 import io.epochstore.kafka.wire.Request;
-import io.epochstore.server.host.RequestException;
 import io.epochstore.server.security.Permission;
 import io.grpc.Deadline;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -36,10 +36,10 @@ import org.jspecify.annotations.Nullable;
 /** Serves {@code Metadata} and {@code DescribeCluster}. It blocks. */
 record MetadataHandler(BrokerContext context) {
     // The heap sizes of the parts of a response.
-    private static final int TOPIC_BYTES = 1024;
+    private static final int TOPIC_BYTES = 384;
     private static final int PARTITION_BYTES = 128;
 
-    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(20);
+    private static final int YIELD_PARTITION_COUNT = 2048;
     private static final byte BROKER_ENDPOINT_TYPE = 1;
 
     /** A topic of the response, whose leaders are added last, so that they are as recent as possible. */
@@ -50,6 +50,9 @@ record MetadataHandler(BrokerContext context) {
         MetadataRequestData body = request.parseBody(MetadataRequestData::new);
         boolean listsAll = body.topics() == null || (body.topics().isEmpty() && request.getVersion() == 0);
         List<Item> items = listsAll ? listTopics(request) : findTopics(request, body);
+        if (!listsAll) {
+            request.chargeHeap(estimateHeapBytes(items.stream().map(Item::topic).filter(Objects::nonNull)));
+        }
         Map<String, ClusterMap.Broker> brokers = context.cluster().listBrokers();
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(context.clusterId())
@@ -60,9 +63,15 @@ record MetadataHandler(BrokerContext context) {
                                 .setNodeId(broker.id())
                                 .setHost(broker.host())
                                 .setPort(broker.port())));
+        int partitionsSinceYield = 0;
         for (Item item : items) {
             if (item.topic() != null) {
-                addPartitions(request, item.topic(), brokers, item.answer());
+                if (partitionsSinceYield >= YIELD_PARTITION_COUNT) {
+                    context.environment().scheduler().yieldThread();
+                    partitionsSinceYield = 0;
+                }
+                partitionsSinceYield += item.topic().partitionCount();
+                addPartitions(item.topic(), brokers, item.answer());
             }
             response.topics().add(item.answer());
         }
@@ -85,20 +94,22 @@ record MetadataHandler(BrokerContext context) {
                 .setControllerId(context.cluster().selectControllerId(brokers));
     }
 
-    /** The response has no error code for a listing, and an incomplete one would look like deletions, so a failure ends the connection. */
+    /** Topics that are created during the wait for the admission are few, and are not charged. */
     private List<Item> listTopics(Request request) {
-        List<Item> items = new ArrayList<>();
-        try {
-            context.catalog().forEachTopic(BrokerContext.createDeadline(CATALOG_TIMEOUT), topic -> {
-                if (request.hasPermission(Permission.DESCRIBE, Topic.getGrantPrefix(topic.name()))) {
-                    request.chargeHeap(TOPIC_BYTES);
-                    items.add(createItem(topic));
-                }
-            });
-        } catch (RequestException refusal) {
-            throw new ProtocolViolationException("cannot list the topics: " + refusal.getMessage());
-        }
-        return items;
+        Deadline deadline = BrokerContext.createDeadline(TopicListings.TIMEOUT);
+        context.listings().refreshTopics(request, deadline);
+        context.listings().admitResponse(request, estimateHeapBytes(streamVisibleTopics(request)), deadline);
+        return streamVisibleTopics(request).map(MetadataHandler::createItem).toList();
+    }
+
+    private Stream<Topic> streamVisibleTopics(Request request) {
+        return context.listings().getTopics().stream()
+                .filter(topic -> request.hasPermission(Permission.DESCRIBE, Topic.getGrantPrefix(topic.name())));
+    }
+
+    private static long estimateHeapBytes(Stream<Topic> topics) {
+        return topics.mapToLong(topic -> TOPIC_BYTES + (long) topic.partitionCount() * PARTITION_BYTES)
+                .sum();
     }
 
     private List<Item> findTopics(Request request, MetadataRequestData body) {
@@ -113,12 +124,13 @@ record MetadataHandler(BrokerContext context) {
                 query -> findTopic(request, query.name(), body.allowAutoTopicCreation(), deadline)));
         List<MetadataRequestTopic> queriesById = requireNonNull(queriesByHasName.get(false));
         if (!queriesById.isEmpty()) {
-            Map<Uuid, Item> itemsById =
-                    Maps.uniqueIndex(listTopics(request), item -> item.answer().topicId());
-            for (Uuid id : queriesById.stream()
-                    .map(MetadataRequestTopic::topicId)
-                    .distinct()
-                    .toList()) {
+            Set<Uuid> ids =
+                    queriesById.stream().map(MetadataRequestTopic::topicId).collect(ImmutableSet.toImmutableSet());
+            context.listings().refreshTopics(request, BrokerContext.createDeadline(TopicListings.TIMEOUT));
+            Map<Uuid, Item> itemsById = streamVisibleTopics(request)
+                    .filter(topic -> ids.contains(topic.getId()))
+                    .collect(Collectors.toMap(Topic::getId, MetadataHandler::createItem));
+            for (Uuid id : ids) {
                 MetadataResponseTopic unknown = new MetadataResponseTopic()
                         .setName(request.getVersion() < 12 ? "" : null)
                         .setTopicId(id)
@@ -168,9 +180,7 @@ record MetadataHandler(BrokerContext context) {
     }
 
     /** A partition has no leader epoch: its records are never truncated by a change of the leader, so clients need not validate offsets. */
-    private void addPartitions(
-            Request request, Topic topic, Map<String, ClusterMap.Broker> brokers, MetadataResponseTopic answer) {
-        request.chargeHeap((long) topic.partitionCount() * PARTITION_BYTES);
+    private void addPartitions(Topic topic, Map<String, ClusterMap.Broker> brokers, MetadataResponseTopic answer) {
         for (int index = 0; index < topic.partitionCount(); index++) {
             List<Integer> replicas = context
                     .cluster()

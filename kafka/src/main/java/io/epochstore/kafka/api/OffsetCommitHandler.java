@@ -111,15 +111,14 @@ record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess a
                 access.chargeToCaller(group -> mayReplace(findStoredIds(group, accepted), topics, replacedIds)
                         ? Optional.of(startCommit(group, member, accepted))
                         : Optional.empty())));
-        return commit.map(stored ->
-                GroupAccess.withTimeout(stored.thenCombine(startVerification(topics), (response, _) -> {
-                    response.topics()
-                            .forEach(topic -> topic.partitions()
-                                    .forEach(partition -> errors.put(
-                                            new TopicPartition(topic.name(), partition.partitionIndex()),
-                                            Errors.forCode(partition.errorCode()))));
-                    return createResponse(body, errors);
-                })));
+        return commit.map(stored -> access.withTimeout(stored.thenCombine(startVerification(topics), (response, _) -> {
+            response.topics()
+                    .forEach(topic -> topic.partitions()
+                            .forEach(partition -> errors.put(
+                                    new TopicPartition(topic.name(), partition.partitionIndex()),
+                                    Errors.forCode(partition.errorCode()))));
+            return createResponse(body, errors);
+        })));
     }
 
     private static boolean mayReplace(

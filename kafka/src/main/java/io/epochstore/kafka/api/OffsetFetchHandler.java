@@ -82,20 +82,21 @@ record OffsetFetchHandler(BrokerContext context, Request request, GroupAccess ac
                         .forEach(index -> partitions.add(new TopicPartition(topic.name(), index))));
         // The state machine throws for an epoch without a member id, which would unload the group.
         String memberId = query.memberEpoch() < 0 ? query.memberId() : requireNonNullElse(query.memberId(), "");
-        List<CommittedOffset> stored = access.await(access.submitOperation(
-                query.groupId(),
-                group -> group.executeQuery(shard -> {
-                    // This only validates the member's epoch.
-                    var _ = shard.fetchOffsets(
-                            query.duplicate().setTopics(List.of()).setMemberId(memberId),
-                            SnapshotRegistry.LATEST_EPOCH);
-                    return query.topics() == null
-                            ? group.listOffsets()
-                            : partitions.stream()
-                                    .flatMap(partition -> group.findOffset(partition).stream())
-                                    .toList();
-                })));
-        request.chargeHeap((long) OFFSET_BYTES * stored.size());
+        List<CommittedOffset> stored = access.await(access.submitOperation(query.groupId(), group -> {
+            // The result is held while the query waits for its confirmation.
+            request.chargeHeap(
+                    (long) OFFSET_BYTES * (query.topics() == null ? group.getRecordCount() : partitions.size()));
+            return group.executeQuery(shard -> {
+                // This only validates the member's epoch.
+                var _ = shard.fetchOffsets(
+                        query.duplicate().setTopics(List.of()).setMemberId(memberId), SnapshotRegistry.LATEST_EPOCH);
+                return query.topics() == null
+                        ? group.listOffsets()
+                        : partitions.stream()
+                                .flatMap(partition -> group.findOffset(partition).stream())
+                                .toList();
+            });
+        }));
         Map<TopicPartition, OffsetFetchResponsePartitions> answers = resolveOffsets(stored.stream()
                 .filter(offset -> access.isVisibleTopic(offset.partition().topic()))
                 .toList());

@@ -42,6 +42,9 @@ record ProduceHandler(BrokerContext context) {
     /** The client has not caused that wait, so its frames report progress this often, well within their budget's stall timeout. */
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
 
+    /** {@code validation} bounds the processor time of a request, each of whose batches can take most of a second. */
+    private record Deadlines(Deadline budget, Deadline validation) {}
+
     CompletableFuture<Optional<ApiMessage>> handleRequest(Request request) {
         ProduceRequestData body = request.parseBody(ProduceRequestData::new);
         request.chargeHeap(body.topicData().stream()
@@ -56,7 +59,10 @@ record ProduceHandler(BrokerContext context) {
                         body.topicData(),
                         TopicProduceData::name,
                         topic -> topic.partitionData().stream().mapToInt(PartitionProduceData::index)));
-        Deadline budgetDeadline = BrokerContext.createDeadline(MAX_BUDGET_WAIT);
+        Duration timeout = BrokerContext.clampTimeout(body.timeoutMs());
+        var deadlines = new Deadlines(
+                BrokerContext.createDeadline(MAX_BUDGET_WAIT),
+                BrokerContext.createDeadline(timeout.plus(MAX_BUDGET_WAIT)));
         var response = new ProduceResponseData();
         List<CompletableFuture<AppendReceipt>> appends = new ArrayList<>();
         List<CompletableFuture<?>> answers = new ArrayList<>();
@@ -66,7 +72,10 @@ record ProduceHandler(BrokerContext context) {
             for (PartitionProduceData partition : topic.partitionData()) {
                 PartitionProduceResponse answer = new PartitionProduceResponse().setIndex(partition.index());
                 topicResponse.partitionResponses().add(answer);
-                appends.add(startAppend(request, body, resolver, topic.name(), partition, budgetDeadline));
+                if (!appends.isEmpty()) {
+                    context.environment().scheduler().yieldThread();
+                }
+                appends.add(startAppend(request, body, resolver, topic.name(), partition, deadlines));
                 answers.add(appends.getLast()
                         .handle((receipt, failure) -> failure == null
                                 ? answer.setBaseOffset(receipt.baseOffset())
@@ -78,7 +87,7 @@ record ProduceHandler(BrokerContext context) {
         }
         CompletableFuture<Void> completion = CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
         request.getSession().produceWindow().addRequest(completion);
-        failAfterTimeout(request, BrokerContext.clampTimeout(body.timeoutMs()), appends, completion);
+        failAfterTimeout(request, timeout, appends, completion);
         return completion.thenApply(_ -> {
             if (body.acks() != 0) {
                 return Optional.of(response);
@@ -116,18 +125,18 @@ record ProduceHandler(BrokerContext context) {
             TopicResolver resolver,
             String topicName,
             PartitionProduceData data,
-            Deadline budgetDeadline) {
+            Deadlines deadlines) {
         ByteBuf records = request.getRecordBytes(data.records());
         var header = new BatchView(records, records.readerIndex());
         if (records.readableBytes() < BatchView.HEADER_BYTES || header.getProducerId() == BatchView.NO_PRODUCER_ID) {
-            return submitBatch(request, body, resolver, topicName, data, budgetDeadline, /* isOldest= */ false);
+            return submitBatch(request, body, resolver, topicName, data, deadlines, /* isOldest= */ false);
         }
         ProducerRetries retries = request.getSession().producerRetries();
         var key = new ProducerRetries.Key(topicName, data.index(), header.getProducerId(), header.getProducerEpoch());
         int sequence = header.getBaseSequence();
         boolean isOldest = retries.recordArrival(key, sequence);
         CompletableFuture<AppendReceipt> result =
-                submitBatch(request, body, resolver, topicName, data, budgetDeadline, isOldest);
+                submitBatch(request, body, resolver, topicName, data, deadlines, isOldest);
         var answer = new CompletableFuture<AppendReceipt>();
         Futures.addCallback(
                 result,
@@ -147,7 +156,7 @@ record ProduceHandler(BrokerContext context) {
             TopicResolver resolver,
             String topicName,
             PartitionProduceData data,
-            Deadline budgetDeadline,
+            Deadlines deadlines,
             boolean isOldest) {
         try {
             if (body.transactionalId() != null) {
@@ -157,6 +166,10 @@ record ProduceHandler(BrokerContext context) {
                 throw new InvalidRequiredAcksException("acks is " + body.acks() + "; expected -1, 0 or 1");
             }
             Partition partition = resolver.getPartition(topicName, data.index());
+            if (deadlines.validation().isExpired() || request.getAbortion().isDone()) {
+                throw new TimeoutException("the request ended before the batch was validated");
+            }
+            Runnable yieldThread = context.environment().scheduler()::yieldThread;
             TopicConfig config = resolver.getTopic(topicName).config();
             BatchView batch = BatchValidator.validateBatch(
                     request.getRecordBytes(data.records()),
@@ -164,12 +177,12 @@ record ProduceHandler(BrokerContext context) {
                     config.usesLogAppendTime()
                             ? OptionalLong.of(context.environment().clock().currentTimeMillis())
                             : OptionalLong.empty(),
-                    request.getSession().requests());
-            context.environment().scheduler().yieldThread();
-            int reservedBytes = reserveAppendBudget(request, batch.getSizeBytes(), budgetDeadline);
+                    request.getSession().requests(),
+                    yieldThread);
+            int reservedBytes = reserveAppendBudget(request, batch.getSizeBytes(), deadlines.budget());
             request.retainFrame();
             request.getSession().produceWindow().addBatch(partition);
-            return partition.getWriter().appendBatch(batch, isOldest, () -> {
+            return partition.getWriter().appendBatch(batch, isOldest, reservedBytes, () -> {
                 request.releaseFrame();
                 context.appendBudget().release(reservedBytes);
             });

@@ -25,6 +25,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 /** Finds the partitions of one request. It looks each topic up once, so that a missing one costs one read of the catalog. */
 final class TopicResolver {
     private final BrokerContext context;
+    private final Request request;
     private final Map<String, CompletableFuture<Topic>> topics = new HashMap<>();
 
     /**
@@ -35,6 +36,7 @@ final class TopicResolver {
     TopicResolver(
             BrokerContext context, Request request, Permission permission, Map<String, Integer> maxPartitionIndexes) {
         this.context = context;
+        this.request = request;
         List<String> uncachedNames = new ArrayList<>();
         maxPartitionIndexes.forEach((name, maxIndex) -> {
             var topic = new CompletableFuture<Topic>();
@@ -84,6 +86,6 @@ final class TopicResolver {
 
     /** Throws if the partition does not exist, is not accessible or has another leader. */
     Partition getPartition(String name, int index) {
-        return context.partitions().getPartition(getTopic(name, index).getSegmentName(index));
+        return context.partitions().getPartition(getTopic(name, index).getSegmentName(index), request::chargeHeap);
     }
 }

@@ -15,9 +15,10 @@ public final class BatchValidator {
      * Returns the only batch of {@code records}, with a correct maximum timestamp, or throws an {@link ApiException}.
      *
      * @param logAppendTime if present, it replaces the timestamps of all records
+     * @param yieldThread lets other tasks run during a long scan
      */
     public static BatchView validateBatch(
-            ByteBuf records, int maxSizeBytes, OptionalLong logAppendTime, ChargedMemory memory) {
+            ByteBuf records, int maxSizeBytes, OptionalLong logAppendTime, ChargedMemory memory, Runnable yieldThread) {
         var batch = new BatchView(records, records.readerIndex());
         int sizeBytes = records.readableBytes();
         if (sizeBytes > BatchView.MAGIC_POSITION
@@ -37,7 +38,7 @@ public final class BatchValidator {
         }
         checkAttributesAndProducer(batch);
         long maxTimestamp = Long.MIN_VALUE;
-        try (var scanner = new RecordScanner(batch, memory)) {
+        try (var scanner = new RecordScanner(batch, memory, yieldThread)) {
             for (int index = 0; index < batch.getRecordCount(); index++) {
                 maxTimestamp = Math.max(maxTimestamp, scanner.readNextTimestamp());
             }

@@ -16,12 +16,17 @@ public final class RecordScanner implements AutoCloseable {
     /** Holds the fields between two values, so that large uncompressed values are not copied. */
     private static final int SKIPPING_BUFFER_BYTES = 64;
 
+    /** The densest records take about a millisecond for this size. */
+    private static final int YIELD_INTERVAL_BYTES = 256 << 10;
+
     private static final int MAX_VARINT_BYTES = 5;
     private static final int MAX_VARLONG_BYTES = 10;
 
     private final BatchView batch;
     private final Decompressor decompressor;
+    private final Runnable yieldThread;
     private final byte[] buffer;
+    private int bytesSinceYield;
     private int bufferIndex;
     private int bufferLength;
 
@@ -30,7 +35,9 @@ public final class RecordScanner implements AutoCloseable {
 
     private int recordIndex;
 
-    public RecordScanner(BatchView batch, ChargedMemory memory) {
+    /** {@code yieldThread} lets other tasks run during a long scan. */
+    public RecordScanner(BatchView batch, ChargedMemory memory, Runnable yieldThread) {
+        this.yieldThread = yieldThread;
         this.batch = batch;
         this.decompressor = new Decompressor(batch, memory);
         boolean skipsValues =
@@ -113,6 +120,11 @@ public final class RecordScanner implements AutoCloseable {
         bufferLength = decompressor.readBytes(buffer);
         if (bufferPosition + bufferLength > MAX_DECOMPRESSED_BYTES) {
             throw newTooLarge();
+        }
+        bytesSinceYield += bufferLength;
+        if (bytesSinceYield >= YIELD_INTERVAL_BYTES) {
+            bytesSinceYield = 0;
+            yieldThread.run();
         }
         return bufferLength > 0;
     }

@@ -20,6 +20,7 @@ import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.apache.kafka.common.errors.GroupMaxSizeReachedException;
 import org.apache.kafka.common.errors.GroupNotEmptyException;
 import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -30,6 +31,7 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataDelta;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
@@ -56,6 +58,9 @@ public final class Group {
 
     /** The objects of a member of the classic protocol. */
     private static final int MEMBER_HEAP_BYTES = 1024;
+
+    /** The state machine parses a subscription into sets. */
+    private static final int FIELD_HEAP_BYTES = 32;
 
     private static final String EMPTY_STATE = "Empty";
 
@@ -89,7 +94,7 @@ public final class Group {
     private final Map<String, Long> joinBytesByMember = new HashMap<>();
 
     private long joinBytes;
-    private TopicImage topics = TopicImage.UNKNOWN;
+    private boolean hasTopics;
     private String chargedPrincipal;
     private long chargedBytes;
     private boolean deleting;
@@ -108,7 +113,7 @@ public final class Group {
                 timer,
                 new GroupTasks(registry.getEnvironment().scheduler(), registry.getExecutor(), this::executeTimeout));
         log.getRecords().listRecords().forEach(this::replayRecord);
-        shard.onLoaded(topics);
+        shard.onLoaded(TopicImage.UNKNOWN);
     }
 
     public <T> CompletableFuture<T> execute(Consistency consistency, Operation<T> operation) {
@@ -119,7 +124,8 @@ public final class Group {
         try {
             result = operation.apply(shard);
         } catch (ApiException refusal) {
-            return awaitConsistency(consistency).thenCompose(_ -> CompletableFuture.failedFuture(refusal));
+            return registry.failAfterTimeout(awaitConsistency(consistency))
+                    .thenCompose(_ -> CompletableFuture.failedFuture(refusal));
         } catch (RuntimeException defect) {
             return unloadAfterFailure(defect);
         }
@@ -128,7 +134,7 @@ public final class Group {
         } catch (RuntimeException failure) {
             return unloadAfterFailure(failure);
         }
-        return awaitConsistency(consistency).thenApply(_ -> result.response());
+        return registry.failAfterTimeout(awaitConsistency(consistency)).thenApply(_ -> result.response());
     }
 
     /** Returns the result of a linearizable {@code query}. */
@@ -138,11 +144,18 @@ public final class Group {
 
     /** Completes when the rebalance has all its members, which can take minutes. */
     public CompletableFuture<JoinGroupResponseData> joinMember(MemberContext context, JoinGroupRequestData request) {
-        long requestBytes = MEMBER_HEAP_BYTES
-                + 2L
-                        * (request.size(new ObjectSerializationCache(), (short) context.requestVersion())
-                                + context.clientId().length())
-                + (long) request.protocols().size() * MEMBER_HEAP_BYTES / 8;
+        long sizeBytes = request.size(new ObjectSerializationCache(), (short) context.requestVersion());
+        long requestBytes;
+        try {
+            registry.checkGroupSize(2 * sizeBytes, 0);
+            long fieldCount = ConsumerMetadata.countSubscriptionFields(request);
+            requestBytes = MEMBER_HEAP_BYTES
+                    + Math.max(2 * sizeBytes, fieldCount * FIELD_HEAP_BYTES)
+                    + 2L * context.clientId().length()
+                    + (long) request.protocols().size() * MEMBER_HEAP_BYTES / 8;
+        } catch (GroupMaxSizeReachedException refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
         joinBytes += requestBytes;
         CompletableFuture<JoinGroupResponseData> result = executeDeferred(response ->
                 current -> current.classicGroupJoin(context, request, response, /* topologyCleanupHandled= */ true));
@@ -156,7 +169,12 @@ public final class Group {
 
     /** Completes when the leader's assignment is durable. */
     public CompletableFuture<SyncGroupResponseData> syncMember(MemberContext context, SyncGroupRequestData request) {
-        return executeDeferred(response -> current -> current.classicGroupSync(context, request, response));
+        return executeDeferred(response -> current -> {
+            if (!request.assignments().isEmpty()) {
+                findListing().ifPresent(listing -> ConsumerMetadata.checkAssignments(listing.protocolType(), request));
+            }
+            return current.classicGroupSync(context, request, response);
+        });
     }
 
     /** Deletes the segment of a group without members, so that the group is restored together with it. */
@@ -184,12 +202,21 @@ public final class Group {
         }
     }
 
-    /** Lets the state machine see {@code image}, unless it has a later one. */
+    /** Lets the state machine see {@code image} and all later ones. */
     public void updateTopics(TopicImage image) {
-        if (image.version() > topics.version()) {
-            shard.onMetadataUpdate(topics.computeDeltaTo(image), image);
-            topics = image;
+        TopicImage latest = registry.publishTopics(image);
+        if (!hasTopics) {
+            installTopics(TopicImage.UNKNOWN.computeDeltaTo(latest), latest);
         }
+    }
+
+    boolean hasTopics() {
+        return hasTopics;
+    }
+
+    void installTopics(CoordinatorMetadataDelta delta, TopicImage image) {
+        shard.onMetadataUpdate(delta, image);
+        hasTopics = true;
     }
 
     /** Returns whether the coordinator assigns the partitions, for which it needs {@link #updateTopics}. */
@@ -201,6 +228,11 @@ public final class Group {
 
     public Optional<CommittedOffset> findOffset(TopicPartition partition) {
         return log.getRecords().findOffset(groupId, partition);
+    }
+
+    /** Returns an upper bound on the number of offsets. */
+    public int getRecordCount() {
+        return log.getRecords().getRecordCount();
     }
 
     public List<CommittedOffset> listOffsets() {

@@ -55,6 +55,11 @@ final class GroupLog {
 
     private CompletableFuture<Void> lastAppend = CompletableFuture.allOf();
 
+    private CompletableFuture<Void> runningConfirmation = CompletableFuture.allOf();
+
+    /** Starts after the running one. All callers until then share it, so that their queries do not accumulate during an outage. */
+    private @Nullable CompletableFuture<Void> nextConfirmation;
+
     GroupLog(Container container, String segmentName, Executor executor) {
         this.container = container;
         this.segmentName = segmentName;
@@ -128,6 +133,7 @@ final class GroupLog {
                         0,
                         bytes.length,
                         Hashing.crc32c().hashBytes(bytes).asInt(),
+                        /* reservedBytes= */ 0,
                         List.of(header)),
                 executor);
         lastSubmission = submission.thenCompose(_ -> ready);
@@ -142,6 +148,24 @@ final class GroupLog {
 
     /** Succeeds if the current records are durable, and are the group's latest state at some instant after this call. */
     CompletableFuture<Void> confirmRecords() {
+        if (nextConfirmation == null && runningConfirmation.isDone()) {
+            runningConfirmation = startConfirmation();
+            return runningConfirmation;
+        }
+        if (nextConfirmation == null) {
+            nextConfirmation = runningConfirmation
+                    .handle((_, _) -> true)
+                    .thenComposeAsync(
+                            _ -> {
+                                nextConfirmation = null;
+                                return confirmRecords();
+                            },
+                            executor);
+        }
+        return nextConfirmation;
+    }
+
+    private CompletableFuture<Void> startConfirmation() {
         long confirmedPosition = endPosition;
         return lastAppend
                 .thenCompose(_ -> tolerateAbsence(container.getSegmentInfo(segmentName)))

@@ -2,6 +2,8 @@ package io.epochstore.kafka.group;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import java.nio.ByteBuffer;
@@ -9,11 +11,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
-import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupCurrentMemberAssignmentValue;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupRegularExpressionValue;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMemberValue;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 
@@ -25,15 +31,49 @@ final class GroupRecords {
     /** The objects of one record, here and in the state machine. */
     private static final int RECORD_HEAP_BYTES = 384;
 
-    /** The state machine keeps the partitions of an assignment in several hash tables. */
-    private static final int ASSIGNMENT_EXPANSION = 24;
+    // The state machine keeps the elements of subscriptions and assignments in several hash tables.
+    private static final int TOPIC_NAME_HEAP_BYTES = 192;
+    private static final int ASSIGNED_TOPIC_HEAP_BYTES = 320;
+    private static final int PARTITION_HEAP_BYTES = 128;
 
     private record Entry(CoordinatorRecord record, int sizeBytes) {
         long estimateHeapBytes() {
-            boolean isOpaque = record.key() instanceof OffsetCommitKey || record.key() instanceof GroupMetadataKey;
-            return RECORD_HEAP_BYTES + (long) sizeBytes * (isOpaque ? 2 : ASSIGNMENT_EXPANSION);
+            return RECORD_HEAP_BYTES
+                    + 2L * sizeBytes
+                    + switch (record.value().message()) {
+                        case ConsumerGroupMemberMetadataValue member ->
+                            (long) TOPIC_NAME_HEAP_BYTES
+                                    * member.subscribedTopicNames().size();
+                        case ConsumerGroupRegularExpressionValue matches ->
+                            (long) TOPIC_NAME_HEAP_BYTES * matches.topics().size();
+                        case ConsumerGroupTargetAssignmentMemberValue target ->
+                            estimateAssignmentBytes(
+                                    target.topicPartitions().stream().map(topic -> topic.partitions()));
+                        case ConsumerGroupCurrentMemberAssignmentValue current ->
+                            estimateAssignmentBytes(Stream.concat(
+                                            current.assignedPartitions().stream(),
+                                            current.partitionsPendingRevocation().stream())
+                                    .map(topic -> topic.partitions()));
+                        default -> 0;
+                    };
+        }
+
+        Optional<String> findPattern() {
+            return record.value().message() instanceof ConsumerGroupMemberMetadataValue member
+                    ? Optional.ofNullable(member.subscribedTopicRegex())
+                    : Optional.empty();
+        }
+
+        private static long estimateAssignmentBytes(Stream<List<Integer>> partitionsOfTopics) {
+            return partitionsOfTopics
+                    .mapToLong(
+                            partitions -> ASSIGNED_TOPIC_HEAP_BYTES + (long) PARTITION_HEAP_BYTES * partitions.size())
+                    .sum();
         }
     }
+
+    /** The state machine compiles all distinct patterns of the members together. */
+    private final Multiset<String> patterns = HashMultiset.create();
 
     private final Map<ApiMessage, Entry> entries = new LinkedHashMap<>();
     private long sizeBytes;
@@ -64,6 +104,9 @@ final class GroupRecords {
         if (previous != null) {
             sizeBytes -= previous.sizeBytes();
             heapBytes -= previous.estimateHeapBytes();
+            previous.findPattern().ifPresent(pattern -> {
+                heapBytes -= patterns.remove(pattern, 1) == 1 ? SubscriptionPattern.estimateHeapBytes(pattern) : 0;
+            });
         }
         if (record.value() != null) {
             var writer = new BinaryWriter();
@@ -72,6 +115,9 @@ final class GroupRecords {
             entries.put(record.key(), entry);
             sizeBytes += entry.sizeBytes();
             heapBytes += entry.estimateHeapBytes();
+            entry.findPattern().ifPresent(pattern -> {
+                heapBytes += patterns.add(pattern, 1) == 0 ? SubscriptionPattern.estimateHeapBytes(pattern) : 0;
+            });
         }
     }
 
@@ -91,6 +137,10 @@ final class GroupRecords {
                 .setTopic(partition.topic())
                 .setPartition(partition.partition());
         return Optional.ofNullable(entries.get(key)).flatMap(GroupRecords::toOffset);
+    }
+
+    int getRecordCount() {
+        return entries.size();
     }
 
     /** Returns the encoded size of all records. */

@@ -5,16 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.runtime.Cancellable;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SerialExecutor;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,13 +30,18 @@ import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.GroupMaxSizeReachedException;
 import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataDelta;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The groups that this node has loaded. They are a cache of their segments, within a share of the heap. Its public methods are
  * thread-safe; everything else is confined to its executor.
  */
+@SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
 public final class GroupRegistry {
+    /** Bounds each wait of a request for a group's segment. It leaves time for the response before a client's default timeout of 30 s. */
+    public static final Duration TIMEOUT = Duration.ofSeconds(20);
+
     /** The principal of groups that the node loads by itself, as of callers without authentication. */
     private static final String NO_PRINCIPAL = "";
 
@@ -65,6 +70,9 @@ public final class GroupRegistry {
     private final AtomicLong usedBytes = new AtomicLong();
     private final Map<String, Long> bytesByPrincipal = new HashMap<>();
 
+    /** The image of all loaded groups that have one, so that the node retains no other. */
+    private TopicImage topics = TopicImage.UNKNOWN;
+
     private static final class Slot {
         final Container container;
 
@@ -73,7 +81,7 @@ public final class GroupRegistry {
         Group group;
 
         /** The requests that wait for the load, in arrival order. */
-        final Deque<CompletableFuture<Group>> waiters = new ArrayDeque<>();
+        final Set<CompletableFuture<Group>> waiters = new LinkedHashSet<>();
 
         long requestNanos;
 
@@ -159,6 +167,34 @@ public final class GroupRegistry {
         return environment;
     }
 
+    public static CoordinatorNotAvailableException newTimeout() {
+        return new CoordinatorNotAvailableException(
+                "the group's segment did not answer within " + TIMEOUT.toSeconds() + " s");
+    }
+
+    /** Returns {@code wait}, which fails after {@link #TIMEOUT}. That frees what depends on it, however long the store is unavailable. */
+    <T> CompletableFuture<T> failAfterTimeout(CompletableFuture<T> wait) {
+        if (!wait.isDone()) {
+            Cancellable timeout = executor.schedule(TIMEOUT, () -> wait.completeExceptionally(newTimeout()));
+            Futures.addListener(wait, timeout::cancel);
+        }
+        return wait;
+    }
+
+    /** Passes {@code image} to all groups that have an earlier one, and returns the latest image. */
+    TopicImage publishTopics(TopicImage image) {
+        if (image.version() > topics.version()) {
+            CoordinatorMetadataDelta delta = topics.computeDeltaTo(image);
+            for (Slot slot : slots.values()) {
+                if (slot.group != null && slot.group.hasTopics()) {
+                    slot.group.installTopics(delta, image);
+                }
+            }
+            topics = image;
+        }
+        return topics;
+    }
+
     void checkGroupSize(long heapBytes, long storedBytes) {
         if (heapBytes > capacityBytes / 2 || storedBytes > MAX_STORED_BYTES) {
             throw new GroupMaxSizeReachedException(
@@ -237,8 +273,11 @@ public final class GroupRegistry {
         if (slot.group != null) {
             return CompletableFuture.completedFuture(slot.group);
         }
-        slot.waiters.addLast(new CompletableFuture<>());
-        return slot.waiters.getLast();
+        Set<CompletableFuture<Group>> waiters = slot.waiters;
+        var waiter = new CompletableFuture<Group>();
+        waiters.add(waiter);
+        Futures.addListener(waiter, () -> waiters.remove(waiter));
+        return failAfterTimeout(waiter);
     }
 
     private void startLoad(String groupId, String principal, Slot slot) {
@@ -289,14 +328,14 @@ public final class GroupRegistry {
             return;
         }
         slot.group = group;
-        while (!slot.waiters.isEmpty()) {
-            slot.waiters.removeFirst().complete(group);
+        for (CompletableFuture<Group> waiter : List.copyOf(slot.waiters)) {
+            waiter.complete(group);
         }
     }
 
     private void failLoad(String groupId, Slot slot, Throwable failure) {
         slots.remove(groupId, slot);
-        slot.waiters.forEach(waiter -> waiter.completeExceptionally(Futures.unwrap(failure)));
+        List.copyOf(slot.waiters).forEach(waiter -> waiter.completeExceptionally(Futures.unwrap(failure)));
     }
 
     /** Members that wait for a rebalance then look for the next coordinator at once. */

@@ -1,10 +1,13 @@
 package io.epochstore.kafka.group;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import java.util.AbstractSet;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,13 +20,15 @@ import org.apache.kafka.coordinator.group.streams.TopicMetadata;
  * All topics at about one time, from which the state machine computes assignments.
  *
  * @param version increases with each change. It is a wall-clock time, since a group compares it with the versions of earlier coordinators
+ * @param yieldThread runs between two topics of an iteration, in which the state machine matches patterns on a task
  */
 public record TopicImage(
         long version,
         ImmutableMap<String, CoordinatorMetadataImage.TopicMetadata> byName,
-        ImmutableMap<Uuid, CoordinatorMetadataImage.TopicMetadata> byId)
+        ImmutableMap<Uuid, CoordinatorMetadataImage.TopicMetadata> byId,
+        Runnable yieldThread)
         implements CoordinatorMetadataImage {
-    static final TopicImage UNKNOWN = create(0, List.of());
+    static final TopicImage UNKNOWN = create(0, List.of(), () -> {});
 
     record Entry(String name, Uuid id, int partitionCount) implements TopicMetadata {
         /** The caller sorts the result. */
@@ -38,9 +43,12 @@ public record TopicImage(
             Set<Uuid> createdTopicIds, Set<Uuid> changedTopicIds, Set<Uuid> deletedTopicIds, TopicImage image)
             implements CoordinatorMetadataDelta {}
 
-    static TopicImage create(long version, List<TopicMetadata> topics) {
+    static TopicImage create(long version, List<TopicMetadata> topics, Runnable yieldThread) {
         return new TopicImage(
-                version, Maps.uniqueIndex(topics, TopicMetadata::name), Maps.uniqueIndex(topics, TopicMetadata::id));
+                version,
+                Maps.uniqueIndex(topics, TopicMetadata::name),
+                Maps.uniqueIndex(topics, TopicMetadata::id),
+                yieldThread);
     }
 
     CoordinatorMetadataDelta computeDeltaTo(TopicImage next) {
@@ -60,7 +68,25 @@ public record TopicImage(
 
     @Override
     public Set<String> topicNames() {
-        return byName.keySet();
+        return new AbstractSet<>() {
+            @Override
+            public Iterator<String> iterator() {
+                return Iterators.transform(byName.keySet().iterator(), name -> {
+                    yieldThread.run();
+                    return name;
+                });
+            }
+
+            @Override
+            public boolean contains(Object name) {
+                return byName.containsKey(name);
+            }
+
+            @Override
+            public int size() {
+                return byName.size();
+            }
+        };
     }
 
     @Override

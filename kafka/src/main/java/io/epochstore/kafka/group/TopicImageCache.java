@@ -73,7 +73,7 @@ public final class TopicImageCache {
 
     private synchronized void installImage(List<CoordinatorMetadataImage.TopicMetadata> topics, long startNanos) {
         long version = Math.max(environment.clock().currentTimeMillis(), image == null ? 1 : image.version() + 1);
-        TopicImage latest = TopicImage.create(version, topics);
+        TopicImage latest = TopicImage.create(version, topics, environment.scheduler()::yieldThread);
         if (image == null || !image.byId().equals(latest.byId())) {
             image = latest;
         }

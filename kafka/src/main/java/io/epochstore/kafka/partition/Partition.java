@@ -49,6 +49,7 @@ public final class Partition {
     private final String segmentName;
     private final Environment environment;
     private final PartitionWriter writer;
+    private final LoadLimiter loads;
 
     // Guarded by this.
     private final Set<Runnable> waiters = new HashSet<>();
@@ -57,7 +58,21 @@ public final class Partition {
     private int nextCacheIndex;
     private @Nullable State state;
     private long confirmedNanos;
-    private @Nullable CompletableFuture<State> refresh;
+    private @Nullable StateRead refresh;
+
+    /** The read that has not started, which all callers share until it does. */
+    private @Nullable StateRead queuedRead;
+
+    private volatile boolean evicted;
+
+    private static final class StateRead {
+        final CompletableFuture<State> result = new CompletableFuture<>();
+
+        /** False if it only renews a known state, whose waiters then need no notification. */
+        volatile boolean isAwaited;
+
+        volatile LoadLimiter.@Nullable Load<State> load;
+    }
 
     /**
      * The segment and the tail at one instant.
@@ -89,7 +104,9 @@ public final class Partition {
             Container container,
             String segmentName,
             Environment environment,
-            Cache<PartitionWriter.ProducerKey, ProducerState> idleProducers) {
+            Cache<PartitionWriter.ProducerKey, ProducerState> idleProducers,
+            LoadLimiter loads) {
+        this.loads = loads;
         this.container = container;
         this.segmentName = segmentName;
         this.environment = environment;
@@ -100,12 +117,50 @@ public final class Partition {
         return writer;
     }
 
-    /** Reads the current state linearizably. */
+    /** Reads the current state linearizably. The waiters run after the result has completed. */
     public CompletableFuture<State> readState() {
-        return resolveSegmentId()
-                .thenCompose(segmentId -> container.scanAttributes(segmentId, STATE_RANGE, STATE_ATTRIBUTE_COUNT))
-                .thenApply(State::decode)
-                .whenComplete((result, _) -> installState(result));
+        return awaitRead(requestRead());
+    }
+
+    private static CompletableFuture<State> awaitRead(StateRead read) {
+        read.isAwaited = true;
+        return read.result;
+    }
+
+    /** Returns a read that starts during or after this call. */
+    private StateRead requestRead() {
+        var read = new StateRead();
+        synchronized (this) {
+            if (queuedRead != null) {
+                return queuedRead;
+            }
+            queuedRead = read;
+            refresh = read;
+        }
+        LoadLimiter.Load<State> load = loads.submitQuery(LoadLimiter.Kind.STATE, () -> {
+            dequeueRead(read);
+            return resolveSegmentId()
+                    .thenCompose(segmentId -> container.scanAttributes(segmentId, STATE_RANGE, STATE_ATTRIBUTE_COUNT))
+                    .thenApply(State::decode)
+                    .whenComplete((result, _) -> installState(result));
+        });
+        read.load = load;
+        Futures.addCallback(load.result(), read.result::complete, failure -> {
+            dequeueRead(read);
+            read.result.completeExceptionally(failure);
+        });
+        Futures.addListener(read.result, () -> {
+            if (read.isAwaited) {
+                notifyWaiters();
+            }
+        });
+        return read;
+    }
+
+    private synchronized void dequeueRead(StateRead read) {
+        if (read.equals(queuedRead)) {
+            queuedRead = null;
+        }
     }
 
     /** Reads a durable state that includes all commits of this instance of the container. */
@@ -124,32 +179,56 @@ public final class Partition {
         }
     }
 
-    /** Returns a recent durable state. The future is incomplete only while no state is known. */
+    /** Returns a recent durable state. The future is incomplete only while no state is known, and the waiters then run after it. */
     public CompletableFuture<State> getRecentState() {
-        var started = new CompletableFuture<State>();
-        CompletableFuture<State> result;
-        boolean startsRefresh;
+        State known;
         synchronized (this) {
-            startsRefresh = (refresh == null || refresh.isDone())
-                    && (state == null || environment.clock().nanoTime() - confirmedNanos > MAX_TAIL_AGE_NANOS);
-            if (startsRefresh) {
-                refresh = started;
+            known = state;
+            boolean isRefreshing = refresh != null && !refresh.result.isDone();
+            if (known == null && isRefreshing) {
+                return awaitRead(requireNonNull(refresh));
             }
-            result = state == null ? requireNonNull(refresh) : CompletableFuture.completedFuture(state);
+            if (known != null
+                    && (isRefreshing || environment.clock().nanoTime() - confirmedNanos <= MAX_TAIL_AGE_NANOS)) {
+                return CompletableFuture.completedFuture(known);
+            }
         }
-        if (startsRefresh) {
-            Futures.addCallback(readState(), started::complete, started::completeExceptionally);
-        }
-        return result;
+        StateRead read = requestRead();
+        return known == null ? awaitRead(read) : CompletableFuture.completedFuture(known);
     }
 
-    /** Runs {@code waiter}, which must not block, whenever the known state changes. The caller removes it. */
+    /** Returns whether the node's cache has dropped this instance, which then learns of no further appends. */
+    public boolean isEvicted() {
+        return evicted;
+    }
+
+    void markEvicted() {
+        evicted = true;
+        notifyWaiters();
+        withdrawUnusedRead();
+    }
+
+    /** A queued read would otherwise retain an instance that neither the cache nor a request is charged for. */
+    private void withdrawUnusedRead() {
+        LoadLimiter.Load<State> load;
+        synchronized (this) {
+            load = evicted && waiters.isEmpty() && queuedRead != null ? queuedRead.load : null;
+        }
+        if (load != null) {
+            load.withdrawIfQueued();
+        }
+    }
+
+    /** Runs {@code waiter}, which must not block, whenever the known state changes, and at an eviction. The caller removes it. */
     public synchronized void addWaiter(Runnable waiter) {
         waiters.add(waiter);
     }
 
-    public synchronized void removeWaiter(Runnable waiter) {
-        waiters.remove(waiter);
+    public void removeWaiter(Runnable waiter) {
+        synchronized (this) {
+            waiters.remove(waiter);
+        }
+        withdrawUnusedRead();
     }
 
     /** Returns the position of the batch that starts at {@code offset}, if it is known without a read. Offset 0 always is. */
@@ -174,6 +253,10 @@ public final class Partition {
         return container;
     }
 
+    LoadLimiter getLoads() {
+        return loads;
+    }
+
     String getSegmentName() {
         return segmentName;
     }
@@ -190,12 +273,11 @@ public final class Partition {
 
     /** Advances the known state to {@code durable}. Null, after a failure, makes the next request read the state again. */
     void installState(@Nullable State durable) {
-        List<Runnable> notified;
         synchronized (this) {
             confirmedNanos = environment.clock().nanoTime();
             if (durable != null
                     && state != null
-                    && durable.tail().endOffset() < state.tail().endOffset()) {
+                    && (durable.tail().endOffset() < state.tail().endOffset() || durable.equals(state))) {
                 return;
             }
             if (durable == null || state == null || durable.segmentId() != state.segmentId()) {
@@ -203,6 +285,13 @@ public final class Partition {
                 Arrays.fill(cachedOffsets, 0);
             }
             state = durable;
+        }
+        notifyWaiters();
+    }
+
+    private void notifyWaiters() {
+        List<Runnable> notified;
+        synchronized (this) {
             notified = List.copyOf(waiters);
         }
         notified.forEach(Runnable::run);

@@ -77,12 +77,12 @@ public final class PartitionReader {
     }
 
     public long findEndOffset() {
-        return getProvedEndOffset(container.await(partition.readState()));
+        return getProvedEndOffset(container.readState());
     }
 
     /** Returns the offset of the first retained record, or the end offset if there is none. */
     public long findStartOffset() {
-        return retryAfterTruncation(container.await(partition.readState()), state -> {
+        return retryAfterTruncation(container.readState(), state -> {
             if (state.startPosition() == 0) {
                 return 0L;
             }
@@ -95,7 +95,7 @@ public final class PartitionReader {
     /** Returns the first retained record whose timestamp is at least {@code timestamp}, which is not negative. */
     public Optional<TimestampedOffset> findOffsetByTime(long timestamp) {
         return retryAfterTruncation(
-                container.await(partition.readState()),
+                container.readState(),
                 state -> timestamp > state.tail().maxTimestamp()
                         ? Optional.empty()
                         : findBatchByTime(state, timestamp)
@@ -148,12 +148,10 @@ public final class PartitionReader {
                     ? List.of(open)
                     : Lists.transform(
                             container
-                                    .await(partition
-                                            .getContainer()
-                                            .scanAttributes(
-                                                    state.segmentId(),
-                                                    TimeIndex.getEntryRange(level, number, lastClosedNumber),
-                                                    Limits.MAX_ATTRIBUTE_PAGE_SIZE))
+                                    .scanAttributes(
+                                            state.segmentId(),
+                                            TimeIndex.getEntryRange(level, number, lastClosedNumber),
+                                            Limits.MAX_ATTRIBUTE_PAGE_SIZE)
                                     .attributes(),
                             TimeIndex.Bucket::decode);
             for (TimeIndex.Bucket bucket : buckets) {
@@ -196,7 +194,7 @@ public final class PartitionReader {
 
     /** Retention can pass the position at which a search starts, although not its result. */
     private <T> T retryAfterTruncation(Partition.State firstState, Function<Partition.State, T> search) {
-        for (Partition.State state = firstState; ; state = container.await(partition.readState())) {
+        for (Partition.State state = firstState; ; state = container.readState()) {
             try {
                 return search.apply(state);
             } catch (ContainerException failure) {
@@ -210,8 +208,7 @@ public final class PartitionReader {
     /** Searches from the floor of {@code index}. Index entries expire with their batches, so without one it starts at the first batch. */
     private Optional<Location> searchFromIndex(
             Partition.State state, long namespace, long index, long endPosition, Predicate<BatchView> isMatch) {
-        AttributeScan scan = container.await(
-                partition.getContainer().scanAttributes(state.segmentId(), AttributeRange.upTo(namespace, index), 1));
+        AttributeScan scan = container.scanAttributes(state.segmentId(), AttributeRange.upTo(namespace, index), 1);
         long position = Math.max(
                 scan.segment().startOffset(),
                 scan.findFirstValue().map(entry -> entry.getLong(0)).orElse(0L));
@@ -251,7 +248,7 @@ public final class PartitionReader {
     private TimestampedOffset findRecordByTime(Partition.State state, Location location, long timestamp) {
         ByteBuf bytes = readRange(state, location.position(), location.sizeBytes());
         var batch = new BatchView(bytes, 0);
-        try (var scanner = new RecordScanner(batch, memory)) {
+        try (var scanner = new RecordScanner(batch, memory, container.scheduler()::yieldThread)) {
             for (long offset = batch.getBaseOffset(); ; offset++) {
                 long recordTimestamp = batch.hasLogAppendTime() ? batch.getMaxTimestamp() : scanner.readNextTimestamp();
                 if (recordTimestamp >= timestamp) {

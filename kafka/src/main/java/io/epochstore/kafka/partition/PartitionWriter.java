@@ -54,7 +54,9 @@ public final class PartitionWriter {
     private final Deque<PendingBatch> queue = new ArrayDeque<>();
 
     private @Nullable Generation generation;
-    private boolean opening;
+
+    /** Null unless a generation is being opened. */
+    private LoadLimiter.@Nullable Load<Generation> opening;
 
     /** Null until the first generation. */
     private @Nullable Inheritance inheritance;
@@ -65,6 +67,7 @@ public final class PartitionWriter {
     private static final class PendingBatch {
         final BatchView batch;
         final boolean isOldest;
+        final int reservedBytes;
         final Runnable releaseBatch;
         final CompletableFuture<AppendReceipt> result = new CompletableFuture<>();
 
@@ -73,7 +76,8 @@ public final class PartitionWriter {
 
         boolean expeditesCommit;
 
-        PendingBatch(BatchView batch, boolean isOldest, Runnable releaseBatch) {
+        PendingBatch(BatchView batch, boolean isOldest, int reservedBytes, Runnable releaseBatch) {
+            this.reservedBytes = reservedBytes;
             this.batch = batch;
             this.isOldest = isOldest;
             this.releaseBatch = releaseBatch;
@@ -88,6 +92,8 @@ public final class PartitionWriter {
         /** Null while it loads. */
         @Nullable
         ProducerState state;
+
+        LoadLimiter.@Nullable Load<ProducerState> load;
 
         ActiveProducer(ProducerKey key) {
             this.key = key;
@@ -123,10 +129,12 @@ public final class PartitionWriter {
      * completes it first, a batch that is still queued is dropped.
      *
      * @param isOldest the result of {@link ProducerRetries#recordArrival}
+     * @param reservedBytes what the caller holds of the append budget for the batch, until {@code releaseBatch}
      * @param releaseBatch runs once, when the batch's buffer has passed to the container or is no longer needed
      */
-    public CompletableFuture<AppendReceipt> appendBatch(BatchView batch, boolean isOldest, Runnable releaseBatch) {
-        var pending = new PendingBatch(batch, isOldest, releaseBatch);
+    public CompletableFuture<AppendReceipt> appendBatch(
+            BatchView batch, boolean isOldest, int reservedBytes, Runnable releaseBatch) {
+        var pending = new PendingBatch(batch, isOldest, reservedBytes, releaseBatch);
         executor.execute(() -> {
             queue.addLast(pending);
             if (generation == null) {
@@ -161,20 +169,25 @@ public final class PartitionWriter {
             if (generation != null) {
                 releaseProducer(generation, pending.producer);
                 applyQueuedBatches();
+            } else if (opening != null && queue.isEmpty()) {
+                opening.withdrawIfQueued();
             }
         }
     }
 
     private void openGeneration() {
-        if (opening) {
+        if (opening != null) {
             return;
         }
-        opening = true;
-        CompletableFuture<Generation> opened = partition.resolveSegmentId().thenCompose(this::startGeneration);
+        opening = partition
+                .getLoads()
+                .submitQuery(
+                        LoadLimiter.Kind.WRITER,
+                        () -> partition.resolveSegmentId().thenCompose(this::startGeneration));
         executeAfter(
-                opened,
+                opening.result(),
                 result -> {
-                    opening = false;
+                    opening = null;
                     generation = result;
                     if (inheritance == null) {
                         inheritance = new Inheritance(
@@ -185,7 +198,7 @@ public final class PartitionWriter {
                     applyQueuedBatches();
                 },
                 failure -> {
-                    opening = false;
+                    opening = null;
                     failQueuedBatches(failure);
                 });
     }
@@ -229,20 +242,29 @@ public final class PartitionWriter {
     /** The state is outdated only if the generation is fenced. Its appends then fail, and its refusals are not confirmed. */
     private void loadProducer(Generation current, ActiveProducer producer) {
         long segmentId = current.state.segmentId();
+        producer.load = partition
+                .getLoads()
+                .submitQuery(
+                        LoadLimiter.Kind.WRITER,
+                        () -> partition
+                                .getContainer()
+                                .scanUnconfirmedAttributes(
+                                        partition.getSegmentName(), getProducerRange(producer.key.producerId()), 1)
+                                .thenApply(scan -> {
+                                    checkSameSegment(segmentId, scan.segment().segmentId());
+                                    return decodeProducer(scan);
+                                }));
         executeAfter(
-                partition
-                        .getContainer()
-                        .scanUnconfirmedAttributes(
-                                partition.getSegmentName(), getProducerRange(producer.key.producerId()), 1)
-                        .thenApply(scan -> {
-                            checkSameSegment(segmentId, scan.segment().segmentId());
-                            return decodeProducer(scan);
-                        }),
+                producer.load.result(),
                 state -> {
                     producer.state = state;
                     applyQueuedBatches();
                 },
-                failure -> endGeneration(current, failure));
+                failure -> {
+                    if (producer.batchCount > 0) {
+                        endGeneration(current, failure);
+                    }
+                });
     }
 
     private static AttributeRange getProducerRange(long producerId) {
@@ -257,6 +279,9 @@ public final class PartitionWriter {
     private void releaseProducer(Generation current, @Nullable ActiveProducer producer) {
         if (producer != null && --producer.batchCount == 0) {
             current.producers.remove(producer.key.producerId());
+            if (producer.load != null) {
+                producer.load.withdrawIfQueued();
+            }
             if (producer.state != null && current.equals(generation)) {
                 idleProducers.put(producer.key, producer.state);
             }
@@ -317,7 +342,7 @@ public final class PartitionWriter {
                     new AttributeKey(PartitionTail.PRODUCER_NAMESPACE, batch.getProducerId()),
                     producer.state.encode()));
         }
-        return submitAppend(current, batch, puts).thenApply(_ -> receipt);
+        return submitAppend(current, pending, puts).thenApply(_ -> receipt);
     }
 
     /** Returns 0 once they have expired. The result is at most the end of {@code current}, which a restore can lower. */
@@ -345,7 +370,9 @@ public final class PartitionWriter {
                                         "the state of producer " + producerId + " has changed")));
     }
 
-    private CompletableFuture<?> submitAppend(Generation current, BatchView batch, List<AttributeUpdate.Put> puts) {
+    private CompletableFuture<?> submitAppend(
+            Generation current, PendingBatch pending, List<AttributeUpdate.Put> puts) {
+        BatchView batch = pending.batch;
         Partition.State previous = current.state;
         PartitionTail tail = previous.tail().appendBatch(batch, puts);
         PartitionOrigins origins = previous.origins();
@@ -365,6 +392,7 @@ public final class PartitionWriter {
                         batch.index(),
                         batch.getSizeBytes(),
                         batch.computePayloadChecksum(),
+                        pending.reservedBytes,
                         puts)
                 .thenRun(() -> partition.installState(next));
         return current.lastAppend;
@@ -382,6 +410,9 @@ public final class PartitionWriter {
         while (!queue.isEmpty()) {
             PendingBatch pending = queue.removeFirst();
             pending.releaseBatch.run();
+            if (pending.producer != null && pending.producer.load != null) {
+                pending.producer.load.withdrawIfQueued();
+            }
             pending.result.completeExceptionally(failure);
         }
     }

@@ -1,12 +1,14 @@
 package io.epochstore.kafka.partition;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.kafka.topic.LocalContainers;
 import io.epochstore.runtime.Environment;
+import io.epochstore.server.host.RequestException;
+import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /**
  * The partitions that this node leads and has recently used. All their state is a cache: a second instance of one partition fences
@@ -19,29 +21,48 @@ public final class Partitions {
 
     private final LocalContainers containers;
     private final Environment environment;
-    private final Cache<String, Partition> partitions;
     private final Cache<PartitionWriter.ProducerKey, ProducerState> idleProducers;
+    private final MemoryBudget loadBudget;
 
+    /** Guarded by this. */
+    private final PartitionCache partitions;
+
+    /** The partitions get 2/3 of {@code capacityBytes}, and the producers' states and the running queries 1/6 each. */
     public Partitions(LocalContainers containers, Environment environment, long capacityBytes) {
         this.containers = containers;
         this.environment = environment;
-        this.partitions = CacheBuilder.newBuilder()
-                .maximumSize(capacityBytes * 2 / 3 / PARTITION_BYTES)
-                .build();
+        this.partitions = new PartitionCache(environment, capacityBytes * 2 / 3 / PARTITION_BYTES);
         this.idleProducers = CacheBuilder.newBuilder()
-                .maximumSize(capacityBytes / 3 / PRODUCER_BYTES)
+                .maximumSize(capacityBytes / 6 / PRODUCER_BYTES)
                 .build();
+        this.loadBudget = MemoryBudget.createStandalone(capacityBytes / 6);
     }
 
-    /** Returns the partition in the segment {@code segmentName}, or throws {@link RequestException} if another node leads it. */
-    public Partition getPartition(String segmentName) {
-        Container container = containers.getContainerOfName(segmentName);
-        return requireNonNull(partitions
-                .asMap()
-                .compute(
-                        segmentName,
-                        (_, cached) -> cached != null && cached.getContainer().equals(container)
-                                ? cached
-                                : new Partition(container, segmentName, environment, idleProducers)));
+    /**
+     * Returns the partition in the segment {@code segmentName}, or throws {@link RequestException} if another node leads it.
+     *
+     * @param chargeHeap receives the size of an instance that this call has evicted, since requests may still use that
+     */
+    public Partition getPartition(String segmentName, LongConsumer chargeHeap) {
+        int containerId = containers.router().getContainerOfName(segmentName);
+        Container container = containers.router().getContainer(containerId);
+        Partition partition;
+        Optional<Partition> evicted;
+        synchronized (this) {
+            Optional<Partition> cached = partitions
+                    .findPartition(segmentName)
+                    .filter(found -> found.getContainer().equals(container));
+            if (cached.isPresent()) {
+                return cached.get();
+            }
+            var loads = new LoadLimiter(loadBudget, containerId, environment.scheduler());
+            partition = new Partition(container, segmentName, environment, idleProducers, loads);
+            evicted = partitions.putPartition(partition);
+        }
+        evicted.ifPresent(victim -> {
+            victim.markEvicted();
+            chargeHeap.accept(PARTITION_BYTES);
+        });
+        return partition;
     }
 }

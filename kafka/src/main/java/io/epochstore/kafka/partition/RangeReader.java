@@ -1,5 +1,7 @@
 package io.epochstore.kafka.partition;
 
+import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.api.AttributeScan;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RangeRead;
 import io.epochstore.runtime.Futures;
@@ -10,6 +12,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -21,8 +24,8 @@ record RangeReader(Partition partition, String tenant, Scheduler scheduler, Dead
             return;
         }
         Container container = partition.getContainer().withTenant(tenant);
-        try (RangeRead read =
-                await(container.openUnconfirmedRead(segmentId, position, target.writableBytes()), RangeRead::close)) {
+        try (RangeRead read = runQuery(
+                () -> container.openUnconfirmedRead(segmentId, position, target.writableBytes()), RangeRead::close)) {
             while (target.isWritable()) {
                 ByteBuf part = await(read.readNext(), late -> late.ifPresent(ByteBuf::release))
                         .orElseThrow(() -> newCorruption(position));
@@ -32,8 +35,34 @@ record RangeReader(Partition partition, String tenant, Scheduler scheduler, Dead
         }
     }
 
-    <T> T await(CompletableFuture<T> future) {
-        return await(future, _ -> {});
+    Partition.State readState() {
+        checkDeadline();
+        return await(partition.readState(), _ -> {});
+    }
+
+    AttributeScan scanAttributes(long segmentId, AttributeRange range, int limit) {
+        return runQuery(() -> partition.getContainer().scanAttributes(segmentId, range, limit), _ -> {});
+    }
+
+    private <T> T runQuery(Supplier<CompletableFuture<T>> query, Consumer<T> releaseLateResult) {
+        checkDeadline();
+        LoadLimiter.Load<T> load = partition.getLoads().submitQuery(LoadLimiter.Kind.RECORDS, query);
+        try {
+            return await(load.result(), releaseLateResult);
+        } finally {
+            load.withdrawIfQueued();
+        }
+    }
+
+    /** The remaining partitions of a request that has timed out would otherwise all start their queries at once. */
+    private void checkDeadline() {
+        if (deadline.isExpired()) {
+            throw newTimeout();
+        }
+    }
+
+    private TimeoutException newTimeout() {
+        return new TimeoutException("a read of segment " + partition.getSegmentName() + " timed out");
     }
 
     CorruptRecordException newCorruption(long position) {
@@ -45,7 +74,7 @@ record RangeReader(Partition partition, String tenant, Scheduler scheduler, Dead
     private <T> T await(CompletableFuture<T> future, Consumer<T> releaseLateResult) {
         if (!scheduler.awaitCompletion(future, Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS)))) {
             var _ = future.thenAccept(releaseLateResult);
-            throw new TimeoutException("a read of segment " + partition.getSegmentName() + " timed out");
+            throw newTimeout();
         }
         return Futures.getCompleted(future);
     }

@@ -46,13 +46,18 @@ public final class SegmentAppender {
                         container, segmentId, executor, outcomes.getFirst().getOrThrow()));
     }
 
-    /** Appends {@code sizeBytes} of {@code buffer} from {@code index} on, and borrows it for the call. A success completes on the executor. */
+    /**
+     * Appends {@code sizeBytes} of {@code buffer} from {@code index} on, and borrows it for the call. A success completes on the executor.
+     *
+     * @param reservedBytes see {@link AppendColumns#setReservedBytes}
+     */
     public CompletableFuture<Void> appendBytes(
             long expectedPosition,
             ByteBuf buffer,
             int index,
             int sizeBytes,
             int crc32c,
+            int reservedBytes,
             List<AttributeUpdate.Put> puts) {
         long sequence = ++lastSequence;
         ByteBuf record =
@@ -69,6 +74,7 @@ public final class SegmentAppender {
                 sizeBytes,
                 crc32c);
         var appends = new AppendColumns(record, 0, 1, buffer, index);
+        appends.setReservedBytes(reservedBytes);
         appends.setMetadata(0, new AppendMetadata(AttributeUpdate.ofPuts(puts)));
         return container
                 .append(appends)

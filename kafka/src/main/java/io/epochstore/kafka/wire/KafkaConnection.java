@@ -65,8 +65,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     /** The objects of a request, and the stack of its task. */
     private static final int REQUEST_SLOT_BYTES = 4 << 10;
 
-    /** With one request. */
-    private static final int CONNECTION_STATE_BYTES = 2 * REQUEST_SLOT_BYTES;
+    /** The objects of a connection without a request. The most connections of a node leave 3/4 of the budget for calls free. */
+    private static final int CONNECTION_STATE_BYTES = 2 << 10;
 
     /** The most that a socket read takes beyond the current frame. A paused connection retains it, and so fits the reserve of a full budget. */
     private static final int LOOKAHEAD_BYTES = 32 << 10;
@@ -101,6 +101,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private ChargedMemory inputMemory;
 
     private @Nullable Session session;
+    private @Nullable StallMonitor stallMonitor;
     private CompletableFuture<Void> appendAvailability = CompletableFuture.allOf();
     private int unansweredCount;
     private int extraSlotCount;
@@ -176,6 +177,9 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 if (frame != null) {
                     startRequest(frame);
                 }
+            }
+            if (stallMonitor != null) {
+                stallMonitor.scheduleCheck();
             }
             boolean readsMore = needsInput && !assembler.isAwaitingMemory();
             if (inputEnded || (readsMore && !channel.isActive())) {
@@ -273,6 +277,8 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 connection.openAuditLog(caller),
                 new AtomicReference<>(),
                 methodName -> connection.recordDenial(caller, methodName));
+        stallMonitor = new StallMonitor(
+                session.requests().account(), () -> assembler.getMissingBytes() > 0, channel.eventLoop());
     }
 
     private void startRequest(FrameAssembler.Frame frame) {
@@ -306,9 +312,10 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
 
     private Exchange submitRequest(Request request, RequestPrefix prefix) {
         var start = new CompletableFuture<Request>();
-        CompletableFuture<ByteBuf> frame = start.thenComposeAsync(this::runHandler, requestExecutor)
+        boolean hasSlot = unansweredCount > 0;
+        CompletableFuture<ByteBuf> frame = start.thenComposeAsync(_ -> runHandler(request, hasSlot), requestExecutor)
                 .thenApply(response -> response.map(request::encodeResponse).orElse(Unpooled.EMPTY_BUFFER))
-                .whenComplete((_, _) -> request.releaseHeap());
+                .whenComplete((_, _) -> request.endHeapUse());
         if (prefix.api() == SupportedApi.PRODUCE) {
             attributeToTenant(request.getSession(), prefix.sizeBytes(), frame);
         }
@@ -317,14 +324,16 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         return new Exchange(frame, request);
     }
 
-    private CompletableFuture<Optional<ApiMessage>> runHandler(Request request) {
+    /** Only the requests behind another one have a slot from {@link #tryAddSlot}. */
+    private CompletableFuture<Optional<ApiMessage>> runHandler(Request request, boolean hasSlot) {
         try {
             if (request.getAbortion().isDone()) {
                 return CompletableFuture.completedFuture(Optional.empty());
             }
+            request.chargeHeap(hasSlot ? 0 : REQUEST_SLOT_BYTES);
             return services.handler().handleRequest(request);
         } finally {
-            request.releaseFrame();
+            request.releaseInitialFrameUse();
         }
     }
 

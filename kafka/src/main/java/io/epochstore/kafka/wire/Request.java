@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -34,6 +35,9 @@ public final class Request {
     private final CompletableFuture<Void> abortion = new CompletableFuture<>();
     private final CompletableFuture<Void> disconnection = new CompletableFuture<>();
     private final AtomicInteger frameUseCount = new AtomicInteger(1);
+    private final AtomicBoolean initialFrameUseEnded = new AtomicBoolean();
+    private final AtomicInteger heapUseCount = new AtomicInteger(1);
+    private final CompletableFuture<Void> workEnd = new CompletableFuture<>();
     private final Queue<Runnable> releaseActions = new ConcurrentLinkedQueue<>();
 
     // Guarded by this.
@@ -67,7 +71,13 @@ public final class Request {
 
     /** Parses the body with the constructor of its message class. Call it once. */
     public <T extends ApiMessage> T parseBody(BiFunction<Readable, Short, T> parser) {
-        return prefix.parseBody(reader, parser);
+        T body = prefix.parseBody(reader, parser);
+        if (getApi() == SupportedApi.FETCH) {
+            // The frame of a long poll would count as stalled, and any producer that finds the budget full would evict
+            // it.
+            releaseInitialFrameUse();
+        }
+        return body;
     }
 
     /** Returns the bytes of a field of the body. They are valid until the handler returns, or while it retains the frame. */
@@ -86,6 +96,13 @@ public final class Request {
         }
     }
 
+    /** Ends the handler's use of the frame. Idempotent. */
+    void releaseInitialFrameUse() {
+        if (!initialFrameUseEnded.getAndSet(true)) {
+            releaseFrame();
+        }
+    }
+
     /** Completes when a budget has evicted the connection. A request that waits must then free its memory. */
     public CompletableFuture<Void> getAbortion() {
         return abortion;
@@ -96,7 +113,7 @@ public final class Request {
         return disconnection;
     }
 
-    /** Charges heap until the handler has completed, or throws to close the connection. */
+    /** Charges heap until {@link #getWorkEnd}, or throws to close the connection. */
     public synchronized void chargeHeap(long bytes) {
         usedHeapBytes += bytes;
         if (usedHeapBytes > chargedHeapBytes) {
@@ -123,6 +140,25 @@ public final class Request {
             session.waitingHeap().release(isPermitted ? bytes : 0);
         }
         chargeHeap(bytes);
+    }
+
+    /** Keeps the heap charged until {@code operation} ends, even if a timeout or a disconnection ends the handler first. */
+    public void retainHeapUntil(CompletableFuture<?> operation) {
+        heapUseCount.incrementAndGet();
+        Futures.addListener(operation, this::endHeapUse);
+    }
+
+    /** Completes when the response is encoded or dropped, and the operations of {@link #retainHeapUntil} have ended. */
+    public CompletableFuture<Void> getWorkEnd() {
+        return workEnd;
+    }
+
+    /** The connection calls it once, for the handler. */
+    void endHeapUse() {
+        if (heapUseCount.decrementAndGet() == 0) {
+            releaseHeap();
+            workEnd.complete(null);
+        }
     }
 
     /** Releases the charges of {@link #chargeHeap}, and returns their sum. */

@@ -43,6 +43,7 @@ class BatchValidatorTest {
     private static final int CRC_POSITION = 17;
     private static final int ATTRIBUTES_POSITION = 21;
 
+    private int yieldCount;
     private final ChargedMemory memory = new ChargedMemory(
             ByteBufAllocator.DEFAULT,
             new EvictingBudget(
@@ -122,6 +123,14 @@ class BatchValidatorTest {
     }
 
     @Test
+    void scanOfAnOversizedBatchYieldsItsThread() {
+        byte[] excessive = encodeBatch(Compression.zstd().build(), 65, 1 << 20);
+
+        assertThatThrownBy(() -> validateBatch(excessive)).isInstanceOf(RecordTooLargeException.class);
+        assertThat(yieldCount).isGreaterThan(200);
+    }
+
+    @Test
     void chargesTheWindowThatAProducerChooses() {
         byte[] largeWindow = encodeBatch(Compression.zstd().level(22).build(), 2, 10);
 
@@ -143,7 +152,8 @@ class BatchValidatorTest {
     private BatchView validateBatch(byte[] bytes) {
         ByteBuf records = Unpooled.wrappedBuffer(
                 ByteBuffer.allocateDirect(bytes.length).put(bytes).flip());
-        return BatchValidator.validateBatch(records, Limits.MAX_APPEND_BYTES, OptionalLong.empty(), memory);
+        return BatchValidator.validateBatch(
+                records, Limits.MAX_APPEND_BYTES, OptionalLong.empty(), memory, () -> yieldCount++);
     }
 
     private static byte[] encodeBatch(Compression compression, int recordCount, int valueBytes) {

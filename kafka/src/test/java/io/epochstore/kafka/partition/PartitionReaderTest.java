@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.reflect.Reflection;
 import io.epochstore.core.api.AttributeKey;
+import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.api.Container;
@@ -32,10 +33,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -136,6 +139,32 @@ class PartitionReaderTest {
         });
     }
 
+    /** The callers of these reads have all gone, as after the timeouts of their requests. */
+    @Test
+    void stateReadsOfAStalledContainerAreSharedAndBounded() {
+        runScenario(run -> {
+            run.scanGate = new CompletableFuture<>();
+            List<Partition> partitions =
+                    Stream.generate(run::openPartition).limit(1000).toList();
+            List<CompletableFuture<Partition.State>> reads = new ArrayList<>();
+            for (int round = 0; round < 5; round++) {
+                partitions.forEach(partition -> reads.add(partition.readState()));
+            }
+            run.scheduler.sleep(Duration.ofMinutes(1));
+            assertThat(run.scanCount).isBetween(1, 64);
+            assertThat(run.loadBudget.countWaiters()).isEqualTo(1000);
+
+            partitions.subList(100, 1000).forEach(Partition::markEvicted);
+            assertThat(run.loadBudget.countWaiters()).isEqualTo(100);
+            run.scanGate.complete(null);
+            reads.forEach(run.scheduler::awaitCompletion);
+            assertThat(reads)
+                    .filteredOn(read -> !read.isCompletedExceptionally())
+                    .hasSize(500);
+            assertThat(run.loadBudget.getUsedBytes()).isZero();
+        });
+    }
+
     private static void runScenario(Consumer<Run> scenario) {
         var simulation = new Simulation(1, 20_000_000);
         simulation.run(environment -> {
@@ -165,8 +194,14 @@ class PartitionReaderTest {
         /** The position of each offset, and of the end. */
         final List<Long> positions = new ArrayList<>(List.of(0L));
 
+        final MemoryBudget loadBudget = MemoryBudget.createStandalone(64 * LoadLimiter.LOAD_BYTES);
+
         Partition partition;
         long readBytes;
+        int scanCount;
+
+        /** Linearizable scans wait for it. */
+        CompletableFuture<Void> scanGate = CompletableFuture.allOf();
 
         Run(Simulation simulation, Environment environment) {
             this.environment = environment;
@@ -196,13 +231,19 @@ class PartitionReaderTest {
                     readBytes += (long) arguments[2];
                     scheduler.sleep(READ_LATENCY);
                 }
+                if (method.getName().equals("scanAttributes")) {
+                    scanCount++;
+                    return scanGate.thenCompose(_ -> container.scanAttributes(
+                            (long) arguments[0], (AttributeRange) arguments[1], (int) arguments[2]));
+                }
                 return method.getName().equals("withTenant") ? proxy : method.invoke(container, arguments);
             });
             return new Partition(
                     observed,
                     SEGMENT_NAME,
                     environment,
-                    CacheBuilder.newBuilder().build());
+                    CacheBuilder.newBuilder().build(),
+                    new LoadLimiter(loadBudget, 0, scheduler));
         }
 
         void appendBatch(long timestamp, int valueBytes) {
@@ -214,7 +255,8 @@ class PartitionReaderTest {
             ByteBuf buffer = allocator.buffer(bytes.remaining()).writeBytes(bytes);
             scheduler.await(partition
                     .getWriter()
-                    .appendBatch(new BatchView(buffer, 0), /* isOldest= */ false, buffer::release));
+                    .appendBatch(
+                            new BatchView(buffer, 0), /* isOldest= */ false, /* reservedBytes= */ 0, buffer::release));
         }
 
         void assertLookup(int startOffset, long timestamp) {

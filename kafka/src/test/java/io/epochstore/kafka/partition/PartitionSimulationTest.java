@@ -156,8 +156,8 @@ class PartitionSimulationTest {
         simulation.run(environment -> {
             var run = new Run(simulation, environment);
             run.createSegment();
-            run.partitions.add(
-                    new Partition(run.containers.getLast(), Run.SEGMENT_NAME, environment, run.idleProducers));
+            run.partitions.add(new Partition(
+                    run.containers.getLast(), Run.SEGMENT_NAME, environment, run.idleProducers, run.loads));
             scenario.accept(run);
         });
     }
@@ -174,6 +174,7 @@ class PartitionSimulationTest {
         private final RandomChoices choices;
         private final SimulatedObjectStore store;
         private final TrackingAllocator allocator = new TrackingAllocator();
+        private final LoadLimiter loads;
         private final Cache<PartitionWriter.ProducerKey, ProducerState> idleProducers =
                 CacheBuilder.newBuilder().maximumSize(2).build();
         private final ChargedMemory memory;
@@ -192,6 +193,9 @@ class PartitionSimulationTest {
             store = new SimulatedObjectStore(simulation);
             var budget =
                     new EvictingBudget("deliveries", MemoryBudget.createStandalone(1 << 30), Duration.ZERO, () -> 0);
+            // So small that loads queue.
+            loads = new LoadLimiter(
+                    MemoryBudget.createStandalone(3 * LoadLimiter.LOAD_BYTES), 0, environment.scheduler());
             memory = new ChargedMemory(allocator, budget.openAccount("tenant", MemoryBudget.Urgency.CONTROL, () -> {}));
         }
 
@@ -246,7 +250,7 @@ class PartitionSimulationTest {
 
         void takeOverWithoutRefusals() {
             takeOver();
-            partitions.add(new Partition(containers.getLast(), SEGMENT_NAME, environment, idleProducers));
+            partitions.add(new Partition(containers.getLast(), SEGMENT_NAME, environment, idleProducers, loads));
         }
 
         /** As after an eviction from the node's cache, the earlier instance keeps its requests. */
@@ -259,7 +263,7 @@ class PartitionSimulationTest {
                 }
                 return method.invoke(container, arguments);
             });
-            partitions.add(new Partition(overloaded, SEGMENT_NAME, environment, idleProducers));
+            partitions.add(new Partition(overloaded, SEGMENT_NAME, environment, idleProducers, loads));
         }
 
         /** Resends all unacknowledged batches after any failure. A refusal of the oldest would be fatal for a real client. */
@@ -305,6 +309,7 @@ class PartitionSimulationTest {
                     .appendBatch(
                             new BatchView(buffer, 0),
                             /* isOldest= */ false,
+                            /* reservedBytes= */ 0,
                             () -> {
                                 unreleasedBatchCount--;
                                 buffer.release();

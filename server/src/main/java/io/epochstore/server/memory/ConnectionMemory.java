@@ -8,8 +8,11 @@ import java.util.function.Consumer;
 
 /** The charges of one client connection, on any transport. Thread-safe. */
 public final class ConnectionMemory {
-    /** A TLS session, a partly received record and frame, and the protocol's tables. */
-    private static final int CONNECTION_BYTES = 64 << 10;
+    /**
+     * The heap of the channel, the TLS engine and the protocol's tables, with a margin. A partly received record and frame are direct memory,
+     * which the pool counts.
+     */
+    private static final int CONNECTION_BYTES = 28 << 10;
 
     private static final AtomicLong CONNECTION_COUNT = new AtomicLong();
 

@@ -160,7 +160,7 @@ public final class EvictingBudget {
             if (nowNanos - account.progressNanos < stallTimeoutNanos) {
                 break;
             }
-            if (skipWaiting && account.waiting) {
+            if (!account.evictable || (skipWaiting && account.waiting)) {
                 continue;
             }
             if (largest == null || Long.highestOneBit(account.chargedBytes) > largest.chargedBytes) {
@@ -180,6 +180,7 @@ public final class EvictingBudget {
         private long progressNanos;
         private long transferredBytes;
         private boolean closed;
+        private volatile boolean evictable = true;
 
         /** Whether the latest reservation did not fit. */
         private boolean waiting;
@@ -251,6 +252,18 @@ public final class EvictingBudget {
                 }
                 waiting = isWaiting;
             }
+        }
+
+        /** Returns whether it has a charge, and has made no progress within the stall timeout. */
+        public boolean isStalled() {
+            synchronized (EvictingBudget.this) {
+                return chargedBytes > 0 && nanoClock.getAsLong() - progressNanos >= stallTimeoutNanos;
+            }
+        }
+
+        /** For an owner that first checks whether the client or the node has caused a stall. */
+        public void setEvictable(boolean isEvictable) {
+            evictable = isEvictable;
         }
 
         /** Charges {@code bytes} that are likely to stall. They evict nothing, and leave a third of the budget free. */

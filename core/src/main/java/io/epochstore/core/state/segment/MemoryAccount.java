@@ -53,6 +53,11 @@ public final class MemoryAccount {
     }
 
     public boolean tryCharge(long bytes) {
+        return tryCharge(bytes, /* reservedBytes= */ 0);
+    }
+
+    /** The caller holds {@code reservedBytes} of the budget, and releases them after this call. */
+    public boolean tryCharge(long bytes, long reservedBytes) {
         long previousBytes = chargedBytes.getAndAdd(bytes);
         boolean isStalled = updateStall() || isLogEvicted.getAsBoolean();
         long shareBytes =
@@ -60,7 +65,7 @@ public final class MemoryAccount {
         long freeShareBytes =
                 previousBytes == 0 || !sharesNode.getAsBoolean() ? Long.MAX_VALUE : shareBytes - previousBytes;
         long overdraftBytes = budget.getCapacityBytes() / 4;
-        if ((bytes <= freeShareBytes && budget.tryAcquire(bytes, overdraftBytes))
+        if ((bytes <= freeShareBytes && tryAcquire(bytes, reservedBytes, overdraftBytes))
                 || (freeShareBytes > 0
                         && (!isStalled || previousBytes == 0)
                         && tryExceedLimit(bytes, overdraftBytes))) {
@@ -82,6 +87,18 @@ public final class MemoryAccount {
     public void releaseAtCommit(long bytes) {
         awaitingRelease = false;
         release(bytes);
+    }
+
+    /** The pool has granted a reservation, and budgets of a higher priority may have filled it since. */
+    private boolean tryAcquire(long bytes, long reservedBytes, long overdraftBytes) {
+        if (reservedBytes == 0) {
+            return budget.tryAcquire(bytes, overdraftBytes);
+        }
+        boolean fits = budget.getUsedBytes() - reservedBytes + bytes <= budget.getCapacityBytes() + overdraftBytes;
+        if (fits) {
+            budget.charge(bytes);
+        }
+        return fits;
     }
 
     private synchronized boolean tryExceedLimit(long bytes, long overdraftBytes) {

@@ -34,6 +34,11 @@ public final class AppendCommand extends Command<AppendResults> {
         this.results = new AppendResults(appends.getCount());
     }
 
+    @Override
+    protected long getReservedBytes() {
+        return appends.getReservedBytes();
+    }
+
     /** Runs on the thread that received the payloads, while they are still in its processor's cache. */
     @Override
     protected long validate() {

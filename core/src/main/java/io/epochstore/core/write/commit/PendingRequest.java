@@ -34,7 +34,7 @@ public abstract class PendingRequest<T> {
             fail(rejection);
             return false;
         }
-        if (!memoryAccount.tryCharge(sizeBytes)) {
+        if (!memoryAccount.tryCharge(sizeBytes, getReservedBytes())) {
             fail(new ContainerException(
                     ErrorCode.OVERLOADED, "the append budget has no room for " + sizeBytes + " bytes"));
             return false;
@@ -52,6 +52,11 @@ public abstract class PendingRequest<T> {
 
     /** Checks what needs no state, and returns an upper bound on the charge of the request's operations. */
     protected abstract long validate();
+
+    /** Returns what the caller holds of the append budget for this request, until it is admitted. */
+    protected long getReservedBytes() {
+        return 0;
+    }
 
     /** Stops sharing a buffer with other requests. Call it before a wait of unknown length. Idempotent. */
     public void detachPayloads(ByteBufAllocator allocator) {}

@@ -49,6 +49,21 @@ class AppendMemoryTest {
     }
 
     @Test
+    void reservationHoldsAfterAnotherBudgetHasFilledThePool() {
+        new Simulation(0).run(environment -> {
+            var pool = new MemoryPool(1600, () -> 0);
+            MemoryBudget budget = pool.createBudget(1000, MemoryPool.Priority.LOW);
+            var account = new MemoryAccount(budget, () -> false, () -> false, environment.clock());
+            assertThat(budget.acquire(900)).isCompleted();
+            pool.createBudget(1000, MemoryPool.Priority.HIGH).charge(500);
+
+            assertThat(account.tryCharge(910)).isFalse();
+            assertThat(account.tryCharge(1300, /* reservedBytes= */ 900)).isFalse();
+            assertThat(account.tryCharge(910, /* reservedBytes= */ 900)).isTrue();
+        });
+    }
+
+    @Test
     void overlappingSmallRequestsDoNotStarveABatchThatNeedsTheWholeBudget() {
         new Simulation(0).run(environment -> {
             var account = new MemoryAccount(
