@@ -1,5 +1,7 @@
 package io.epochstore.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.metadata.PinnedVersion;
 import io.epochstore.runtime.Environment;
@@ -47,15 +49,20 @@ final class PinLease implements AutoCloseable {
 
     /** Returns a version of each of {@code containerIds} that contains everything acknowledged before the call. */
     List<PinnedVersion> pinContainers(List<Integer> containerIds) {
-        return Parallel.map(scheduler, "create-pin", MAX_CONCURRENT_REQUESTS, containerIds, containerId -> {
+        pinInParallel(
+                containerIds.stream().filter(id -> !source.isPinnedLast(id)).toList());
+        pinInParallel(containerIds.stream().filter(source::isPinnedLast).toList());
+        return containerIds.stream().map(id -> requireNonNull(versions.get(id))).toList();
+    }
+
+    private void pinInParallel(List<Integer> containerIds) {
+        Parallel.forEach(scheduler, "create-pin", MAX_CONCURRENT_REQUESTS, containerIds, containerId -> {
             if (closed.isDone()) {
                 throw new BackupFailedException("the backup was cancelled");
             }
             // A request that fails may still have created the pin.
             pinnedContainerIds.add(containerId);
-            PinnedVersion version = requestPin(containerId);
-            versions.put(containerId, version);
-            return version;
+            versions.put(containerId, requestPin(containerId));
         });
     }
 

@@ -14,6 +14,14 @@ public interface SourceCluster {
 
     void releasePin(int containerId, long pinId);
 
+    /**
+     * Returns whether the container must be pinned after all others. Kafka's catalog must: a topic that it lists then has lost no partition
+     * to a deletion that began during the backup.
+     */
+    default boolean isPinnedLast(int containerId) {
+        return false;
+    }
+
     /** Returns the store that consists of all its buckets, and retries its requests. */
     ObjectStore getObjects();
 

@@ -1,12 +1,16 @@
 package io.epochstore.kafka;
 
+import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.PartitionGuard;
 import io.epochstore.kafka.api.BrokerContext;
 import io.epochstore.kafka.api.ErrorMapper;
+import io.epochstore.kafka.api.PauseDetector;
 import io.epochstore.kafka.api.RequestDispatcher;
 import io.epochstore.kafka.api.TopicListings;
 import io.epochstore.kafka.group.GroupMonitor;
 import io.epochstore.kafka.group.GroupRegistry;
 import io.epochstore.kafka.group.TopicImageCache;
+import io.epochstore.kafka.partition.BatchBoundaries;
 import io.epochstore.kafka.partition.PartitionEnds;
 import io.epochstore.kafka.partition.Partitions;
 import io.epochstore.kafka.topic.ClusterMap;
@@ -14,6 +18,8 @@ import io.epochstore.kafka.topic.ClusterSegments;
 import io.epochstore.kafka.topic.LocalContainers;
 import io.epochstore.kafka.topic.TopicCache;
 import io.epochstore.kafka.topic.TopicCatalog;
+import io.epochstore.kafka.topic.TopicMonitor;
+import io.epochstore.kafka.topic.TopicRetentionFilter;
 import io.epochstore.kafka.wire.KafkaConnection;
 import io.epochstore.runtime.Environment;
 import io.epochstore.server.ExtensionProvider;
@@ -38,7 +44,21 @@ public final class KafkaProvider implements ExtensionProvider {
         var segments =
                 new ClusterSegments(node.clusterId(), cluster, node.platform().peerChannels());
         var catalog = new TopicCatalog(segments, environment);
-        var containers = new LocalContainers(node.appends().router(), cluster);
+        var containers = new LocalContainers(node.appends().router().restrictToScope(NameScope.KAFKA), cluster);
+        var topics = new TopicCache(catalog, environment, node.heapBytes() / TOPIC_CACHE_DIVISOR);
+        node.context()
+                .factory()
+                .setPartitionGuard(new PartitionGuard(
+                        new TopicRetentionFilter(catalog, environment.scheduler()),
+                        new BatchBoundaries(environment.scheduler())));
+        var topicMonitor = new TopicMonitor(
+                catalog,
+                containers::getRunningContainers,
+                containers.router()::getContainerOfName,
+                environment.scheduler());
+        topicMonitor.start();
+        var pauses = new PauseDetector(environment);
+        pauses.start();
         PartitionEnds partitionEnds = PartitionEnds.create(segments);
         var groups =
                 new GroupRegistry(containers::getContainerOfName, environment, node.heapBytes() / GROUP_CACHE_DIVISOR);
@@ -52,10 +72,11 @@ public final class KafkaProvider implements ExtensionProvider {
                 environment,
                 cluster,
                 catalog,
-                new TopicCache(catalog, environment, node.heapBytes() / TOPIC_CACHE_DIVISOR),
+                topics,
+                pauses,
                 containers,
                 node.appends().credits().getBudget(),
-                new Partitions(containers, environment, node.heapBytes() / PARTITION_CACHE_DIVISOR),
+                new Partitions(containers, topics, environment, node.heapBytes() / PARTITION_CACHE_DIVISOR),
                 partitionEnds,
                 groups,
                 new TopicImageCache(catalog, environment),
@@ -72,6 +93,8 @@ public final class KafkaProvider implements ExtensionProvider {
             @Override
             public void close() {
                 groupMonitor.close();
+                topicMonitor.close();
+                pauses.close();
                 segments.close();
             }
         };

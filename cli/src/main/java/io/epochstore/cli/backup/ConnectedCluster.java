@@ -3,9 +3,11 @@ package io.epochstore.cli.backup;
 import io.epochstore.backup.SourceCluster;
 import io.epochstore.cli.store.ClusterStore;
 import io.epochstore.client.PinClient;
+import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.tools.inspect.ToolObjectStore;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.protocol.Routing;
 import java.time.Duration;
 
 /** A running cluster, whose nodes grant the pins and whose buckets are read directly. */
@@ -23,6 +25,13 @@ record ConnectedCluster(PinClient pins, ClusterStore store) implements SourceClu
     @Override
     public void releasePin(int containerId, long pinId) {
         pins.releasePin(containerId, pinId).join();
+    }
+
+    @Override
+    public boolean isPinnedLast(int containerId) {
+        return containerId
+                == Routing.getContainerOfName(
+                        KafkaSegments.CATALOG_NAME, store.cluster().containerCount());
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -66,7 +67,10 @@ final class SegmentRestoreOptions {
         checkArgument(copy.toSettings().maxBytesPerSecond() == 0, "--max-rate does not apply to --segment");
         List<Source> sources = names.stream()
                 .distinct()
-                .map(name -> findSegment(repository, backup, name))
+                .map(name -> findSegment(repository, backup, name)
+                        .orElseThrow(() -> new CommandFailedException(
+                                ExitCodes.NOT_FOUND,
+                                "backup %s has no segment '%s'".formatted(backup.backupId(), name))))
                 .toList();
         try (EpochstoreClient client = connection.connectClient();
                 var _ = copy.startReporter()) {
@@ -97,7 +101,12 @@ final class SegmentRestoreOptions {
                                         result.startOffset(),
                                         result.length()));
             });
-            KafkaTopicRecovery.recoverTopics(client, restores.keySet(), printer);
+            KafkaTopicRecovery.recoverTopics(
+                    client,
+                    restores.keySet(),
+                    keepAll,
+                    name -> findSegment(repository, backup, name).isEmpty(),
+                    printer);
         }
     }
 
@@ -112,18 +121,12 @@ final class SegmentRestoreOptions {
         return row.build();
     }
 
-    private static Source findSegment(Repository repository, Backup backup, String name) {
+    private static Optional<Source> findSegment(Repository repository, Backup backup, String name) {
         StoredVersion version = StoredVersion.read(
                 repository,
                 backup,
                 Routing.getContainerOfName(name, repository.getIdentity().containerCount()));
         MetadataView rows = version.getRows();
-        return new Source(
-                version,
-                rows.getSegmentId(name)
-                        .flatMap(rows::getSegment)
-                        .orElseThrow(() -> new CommandFailedException(
-                                ExitCodes.NOT_FOUND,
-                                "backup %s has no segment '%s'".formatted(backup.backupId(), name))));
+        return rows.getSegmentId(name).flatMap(rows::getSegment).map(row -> new Source(version, row));
     }
 }

@@ -3,103 +3,101 @@ package io.epochstore.cli.recovery;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;
-import io.epochstore.client.Attribute;
-import io.epochstore.client.AttributeUpdate;
 import io.epochstore.client.EpochstoreClient;
-import io.epochstore.client.SegmentInfo;
-import io.epochstore.kafka.topic.Topic;
-import io.epochstore.kafka.topic.TopicCatalog;
+import io.epochstore.core.api.KafkaSegments;
+import io.epochstore.kafka.topic.SegmentPrefix;
+import io.epochstore.kafka.topic.TopicRecovery;
+import io.epochstore.kafka.topic.TopicRecovery.Result;
+import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.SystemEnvironment;
+import io.grpc.Deadline;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.apache.kafka.common.errors.ApiException;
 
 /** Brings a deleted Kafka topic back once the segments of all its partitions exist again. */
 public final class KafkaTopicRecovery {
-    private static final Pattern PARTITION_NAME = Pattern.compile("(kafka/[^/]+/\\p{XDigit}{16}/)\\d+");
-    private static final int PAGE_SIZE = 256;
+    /** The client bounds each call by its own timeout. */
+    private static final Deadline NO_DEADLINE = Deadline.after(Long.MAX_VALUE, TimeUnit.NANOSECONDS);
 
     private KafkaTopicRecovery() {}
 
-    /** Call it after segments were restored. Prints a message for each topic that they belong to, unless that exists already. */
+    /** Call it after segments were recovered. Prints a message for each topic that they belong to, unless that exists already. */
     public static void recoverTopics(EpochstoreClient client, Collection<String> segmentNames, ResultPrinter printer) {
-        segmentNames.stream()
-                .map(PARTITION_NAME::matcher)
-                .filter(Matcher::matches)
-                .map(matcher -> matcher.group(1))
+        recoverTopics(client, segmentNames, /* removesLimits= */ false, _ -> false, printer);
+    }
+
+    /** Like the other overload, with the parameters of {@link TopicRecovery#recoverTopic}. */
+    public static void recoverTopics(
+            EpochstoreClient client,
+            Collection<String> segmentNames,
+            boolean removesLimits,
+            Predicate<String> isAbsentFromSource,
+            ResultPrinter printer) {
+        List<SegmentPrefix> prefixes = segmentNames.stream()
+                .filter(KafkaSegments::isPartition)
+                .map(SegmentPrefix::ofPartition)
                 .distinct()
-                .flatMap(prefix -> recoverTopic(client, prefix).stream())
-                .forEach(message -> printer.printResult(Map.of("kafkaTopic", message), message));
-    }
-
-    private static Optional<String> recoverTopic(EpochstoreClient client, String prefix) {
-        Optional<Topic> found = findEntry(client, prefix);
-        if (found.isEmpty()) {
-            return Optional.of(
-                    ("No Kafka topic uses the segments under %s: this cluster never had that topic, or has created it again since."
-                                    + " They are readable only as segments")
-                            .formatted(prefix));
-        }
-        Topic entry = found.get();
-        if (entry.isActive()) {
-            return Optional.empty();
-        }
-        if (entry.state() == Topic.State.DELETING) {
-            throw new CommandFailedException(
-                    ExitCodes.CONFLICT,
-                    "the deletion of the Kafka topic '%s' has not finished; list the topics to finish it, and restore it again"
-                            .formatted(entry.name()));
-        }
-        Set<String> existingNames =
-                client.listSegments(prefix).map(SegmentInfo::name).collect(Collectors.toSet());
-        // Format 6 kept no partition count of a deleted topic.
-        int partitionCount = entry.partitionCount() > 0 ? entry.partitionCount() : existingNames.size();
-        List<String> missingNames = IntStream.range(0, partitionCount)
-                .mapToObj(entry::getSegmentName)
-                .filter(name -> !existingNames.contains(name))
                 .toList();
-        if (!missingNames.isEmpty()) {
-            return Optional.of("The Kafka topic '%s' returns when %d more of its partitions are restored, such as %s"
-                    .formatted(entry.name(), missingNames.size(), missingNames.getFirst()));
+        if (prefixes.isEmpty()) {
+            return;
         }
-        long index = TopicCatalog.hashName(entry.name());
-        client.updateAttributes(
-                        entry.catalogSegmentId(),
-                        new AttributeUpdate()
-                                .requireValue(TopicCatalog.NAMESPACE, index, entry.encode())
-                                .put(
-                                        TopicCatalog.NAMESPACE,
-                                        index,
-                                        entry.reactivate(partitionCount).encode()))
-                .join();
-        return Optional.of(
-                "The Kafka topic '%s' exists again, with %d partitions".formatted(entry.name(), partitionCount));
+        Scheduler scheduler = SystemEnvironment.create().scheduler();
+        var recovery = new TopicRecovery(new ClientSegmentAccess(client, scheduler), scheduler);
+        try {
+            // Of several deleted topics of one name, the latest returns.
+            Set<SegmentPrefix> latest = prefixes.stream()
+                    .filter(prefix -> recovery.isLatest(prefix, NO_DEADLINE))
+                    .collect(Collectors.toSet());
+            prefixes.stream()
+                    .sorted(Comparator.comparing(prefix -> !latest.contains(prefix)))
+                    .forEach(prefix -> describeResult(
+                                    prefix,
+                                    recovery.recoverTopic(prefix, removesLimits, isAbsentFromSource, NO_DEADLINE))
+                            .ifPresent(message -> printer.printResult(Map.of("kafkaTopic", message), message)));
+        } catch (ApiException refusal) {
+            throw new CommandFailedException(ExitCodes.CONFLICT, refusal.getMessage() + ", and repeat this command");
+        }
     }
 
-    /** A segment's name can have only a part of its topic's name, so this reads the whole catalog. */
-    private static Optional<Topic> findEntry(EpochstoreClient client, String prefix) {
-        return client.listSegments(TopicCatalog.SEGMENT_NAME)
-                .filter(segment -> segment.name().equals(TopicCatalog.SEGMENT_NAME))
-                .findFirst()
-                .flatMap(catalog -> {
-                    Function<Long, List<Attribute>> readPage = lastIndex -> client.scanAttributes(
-                                    catalog.segmentId(), TopicCatalog.NAMESPACE, Long.MIN_VALUE, lastIndex, PAGE_SIZE)
-                            .join();
-                    return Stream.iterate(
-                                    readPage.apply(Long.MAX_VALUE),
-                                    page -> !page.isEmpty(),
-                                    page -> readPage.apply(page.getLast().index() - 1))
-                            .flatMap(List::stream)
-                            .map(attribute -> Topic.decode(attribute.value(), catalog.segmentId()))
-                            .filter(topic -> topic.getSegmentName(0).startsWith(prefix))
-                            .findFirst();
-                });
+    private static Optional<String> describeResult(SegmentPrefix prefix, Result result) {
+        return switch (result) {
+            case Result.Unknown _ ->
+                Optional.of(
+                        "No Kafka topic uses the segments under %s: this cluster has no record of that topic. They are readable only as segments"
+                                .formatted(prefix));
+            case Result.AlreadyActive(var topic, boolean removedLimits) ->
+                removedLimits
+                        ? Optional.of("The Kafka topic '%s' now has no retention limits".formatted(topic.name()))
+                        : Optional.empty();
+            case Result.Deleting(String name) ->
+                throw new CommandFailedException(
+                        ExitCodes.CONFLICT,
+                        "the deletion of the Kafka topic '%s' has not finished; list the topics to finish it, and restore it again"
+                                .formatted(name));
+            case Result.NameInUse(String name) ->
+                Optional.of(
+                        ("The segments under %1$s are readable only as segments, because another Kafka topic has the name '%2$s'."
+                                        + " To bring theirs back, delete that topic, and repeat this command for only these segments")
+                                .formatted(prefix, name));
+            case Result.Incomplete(String name, List<String> missingNames) ->
+                Optional.of("The Kafka topic '%s' returns when %d more of its partitions are restored, such as %s"
+                        .formatted(name, missingNames.size(), missingNames.getFirst()));
+            case Result.Recovered(var topic, int emptyCount) ->
+                Optional.of("The Kafka topic '%s' exists again, with %d partitions%s"
+                        .formatted(
+                                topic.name(),
+                                topic.partitionCount(),
+                                emptyCount == 0
+                                        ? ""
+                                        : "; %d are empty, since the backup lacks them".formatted(emptyCount)));
+        };
     }
 }

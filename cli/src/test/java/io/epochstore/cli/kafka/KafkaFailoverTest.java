@@ -36,6 +36,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -226,6 +227,31 @@ class KafkaFailoverTest {
             } finally {
                 paused.resume();
             }
+        }
+    }
+
+    @Test
+    void abandonedDeletionSparesTheNextTopicOfItsName() throws Exception {
+        String topic = clients.createTopic("abandoned", 1, Map.of()).getFirst().topic();
+        String barrier = clients.createTopic("barrier", 1, Map.of()).getFirst().topic();
+        LocalNode paused = cluster.getNodes().getFirst();
+        String pausedAddress = cluster.getNodeAddresses().getFirst();
+        try (var other = RawKafkaConnection.connect(cluster.getNodeAddresses().getLast())) {
+            try (var abandoned = RawKafkaConnection.connect(pausedAddress)) {
+                assertThat(abandoned.deleteTopic("absent")).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+                paused.pause();
+                abandoned.sendTopicDeletion(topic);
+            }
+            assertThat(other.deleteTopic(topic)).isEqualTo(Errors.NONE);
+            assertThat(other.createTopic(topic)).isEqualTo(Errors.NONE);
+        } finally {
+            paused.resume();
+        }
+
+        try (var later = RawKafkaConnection.connect(pausedAddress)) {
+            // This request starts after the abandoned one, and takes the same steps.
+            assertThat(later.deleteTopic(barrier)).isEqualTo(Errors.NONE);
+            assertThat(later.createTopic(topic)).isEqualTo(Errors.TOPIC_ALREADY_EXISTS);
         }
     }
 

@@ -43,8 +43,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.PolicyViolationException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -226,24 +224,27 @@ class KafkaNodeTest {
     }
 
     @Test
-    void partitionRefusesBatchesAndStatesNoEndAfterANativeAppend() throws Exception {
+    void nativeRequestsCannotDamageAPartition() throws Exception {
         TopicPartition partition = clients.createTopic("native", 1, Map.of()).getFirst();
         try (var producer = clients.createProducer(Map.of());
                 var consumer = clients.createConsumer(List.of(partition), Map.of())) {
             producer.send(createRecord(partition, "first")).get();
-            segments.openWriter(listSegments(partition.topic()).getFirst().segmentId())
-                    .join()
-                    .append(new byte[100])
-                    .join();
+            SegmentInfo segment = listSegments(partition.topic()).getFirst();
+            producer.send(createRecord(partition, "second")).get();
 
-            assertThatThrownBy(producer.send(createRecord(partition, "second"))::get)
-                    .cause()
-                    .isInstanceOf(PolicyViolationException.class);
-            assertThat(pollRecords(consumer, 1))
+            assertThat(List.<CompletableFuture<?>>of(
+                            segments.openWriter(segment.segmentId()),
+                            segments.sealSegment(segment.segmentId()),
+                            segments.truncateSegment(segment.segmentId(), segment.length() + 1)))
+                    .allSatisfy(request ->
+                            assertThatThrownBy(request::join).hasMessageContaining("partition of a Kafka topic"));
+            segments.truncateSegment(segment.segmentId(), segment.length()).join();
+
+            assertThat(producer.send(createRecord(partition, "third")).get().offset())
+                    .isEqualTo(2);
+            assertThat(pollRecords(consumer, 2))
                     .extracting(ConsumerRecord::value)
-                    .containsExactly("first");
-            assertThatThrownBy(() -> consumer.endOffsets(List.of(partition), Duration.ofSeconds(1)))
-                    .isInstanceOf(TimeoutException.class);
+                    .containsExactly("second", "third");
         }
     }
 

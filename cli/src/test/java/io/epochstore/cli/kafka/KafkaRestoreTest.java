@@ -19,6 +19,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -177,6 +180,48 @@ class KafkaRestoreTest {
                 runCommand("segment", "recover", "kafka-internal/groups/group", server);
             }
             assertThat(clients.readCommittedOffsets("group")).isEqualTo(Map.of(partitions.getLast(), 2L));
+        }
+    }
+
+    @Test
+    void restoredTopicGetsItsLatestLimitsAndThePartitionsThatTheBackupLacks(@TempDir Path directory) throws Exception {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
+            String address = cluster.processes().getNodeAddresses().getFirst();
+            String server = "--server=" + address;
+            var clients = new KafkaClients(address);
+            List<TopicPartition> partitions = clients.createTopic("grown", 1, Map.of("retention.ms", "3600000"));
+            String topic = partitions.getFirst().topic();
+            clients.produceRecords(partitions, 3);
+            String name =
+                    cluster.client().listSegments("kafka/").toList().getFirst().name();
+            StoreUri store = StoreUri.parse(cluster.processes().getStoreUri());
+            String repository = "--repository=" + store.appendPrefix("backups/");
+            runCommand("backup", "create", repository, "--store=" + store, server);
+
+            try (Admin admin = clients.createAdmin()) {
+                var change = new AlterConfigOp(new ConfigEntry("retention.ms", "7200000"), AlterConfigOp.OpType.SET);
+                admin.incrementalAlterConfigs(
+                                Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
+                        .all()
+                        .get();
+                admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2)))
+                        .all()
+                        .get();
+                admin.deleteTopics(List.of(topic)).all().get();
+                runCommand("segment", "erase", "--prefix=kafka/" + topic + "/", "--yes", server);
+                runCommand("restore", repository, server, "--segment=" + name);
+            }
+
+            var added = new TopicPartition(topic, 1);
+            clients.produceRecords(List.of(added), 1);
+            try (var consumer = clients.createConsumer(List.of(partitions.getFirst(), added), Map.of())) {
+                assertThat(pollRecords(consumer, 4))
+                        .extracting(ConsumerRecord::offset)
+                        .containsExactlyInAnyOrder(0L, 1L, 2L, 0L);
+            }
+            assertThat(cluster.client().listSegments("kafka/"))
+                    .hasSize(2)
+                    .allMatch(segment -> segment.retention().maxAgeMillis() == 7_200_000);
         }
     }
 

@@ -15,6 +15,10 @@ import javax.net.SocketFactory;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -36,6 +40,8 @@ import org.apache.kafka.common.requests.RequestUtils;
 
 /** Sends the requests that no client would, such as a retry of an acknowledged batch. */
 final class RawKafkaConnection implements AutoCloseable {
+    private static final short TOPIC_VERSION = 5;
+    private static final int TOPIC_TIMEOUT_MILLIS = 120_000;
     private static final short PRODUCE_VERSION = 9;
 
     private final Socket socket;
@@ -122,6 +128,38 @@ final class RawKafkaConnection implements AutoCloseable {
         sendBytes(encodeRequest(new SaslAuthenticateRequestData().setAuthBytes(message), version));
         return Errors.forCode(
                 new SaslAuthenticateResponseData(receiveResponse(ApiKeys.SASL_AUTHENTICATE, version), version)
+                        .errorCode());
+    }
+
+    Errors createTopic(String name) throws IOException {
+        CreateTopicsRequestData request = new CreateTopicsRequestData().setTimeoutMs(TOPIC_TIMEOUT_MILLIS);
+        request.topics()
+                .add(new CreateTopicsRequestData.CreatableTopic()
+                        .setName(name)
+                        .setNumPartitions(1)
+                        .setReplicationFactor((short) 1));
+        sendBytes(encodeRequest(request, TOPIC_VERSION));
+        return Errors.forCode(
+                new CreateTopicsResponseData(receiveResponse(ApiKeys.CREATE_TOPICS, TOPIC_VERSION), TOPIC_VERSION)
+                        .topics()
+                        .iterator()
+                        .next()
+                        .errorCode());
+    }
+
+    void sendTopicDeletion(String name) throws IOException {
+        sendBytes(encodeRequest(
+                new DeleteTopicsRequestData().setTopicNames(List.of(name)).setTimeoutMs(TOPIC_TIMEOUT_MILLIS),
+                TOPIC_VERSION));
+    }
+
+    Errors deleteTopic(String name) throws IOException {
+        sendTopicDeletion(name);
+        return Errors.forCode(
+                new DeleteTopicsResponseData(receiveResponse(ApiKeys.DELETE_TOPICS, TOPIC_VERSION), TOPIC_VERSION)
+                        .responses()
+                        .iterator()
+                        .next()
                         .errorCode());
     }
 

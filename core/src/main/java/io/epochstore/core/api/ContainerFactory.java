@@ -71,6 +71,9 @@ public interface ContainerFactory {
     /** Makes age retention also ignore the clock steps in {@code periods}, and all time since they were obtained. */
     void mergeClockPeriods(List<ClockPeriod> periods);
 
+    /** Replaces {@link PartitionGuard#NONE}. Call it before the first container is opened. */
+    void setPartitionGuard(PartitionGuard guard);
+
     /** Returns the load of each bucket that the containers have used. */
     List<StoreScheduler.Load> getStoreLoads();
 }

@@ -10,8 +10,14 @@ public sealed interface SegmentRule {
      * @param holdName distinguishes the holds on the same segments; empty for {@link Defaults}
      */
     record Key(String holdName, String name, boolean isPrefix) {
-        /** A prefix selects internal segments only if it is itself internal, because nodes must truncate and delete them. */
+        /**
+         * A prefix selects internal segments only if it is itself internal, because nodes must truncate and delete them. A hold on a long
+         * Kafka topic selects all topics whose names are cut alike.
+         */
         public boolean selects(String segmentName) {
+            if (isPrefix && !holdName.isEmpty() && KafkaSegments.matchesUncutName(segmentName, name)) {
+                return true;
+            }
             return isPrefix
                     ? segmentName.startsWith(name)
                             && segmentName.startsWith(NameScope.INTERNAL_PREFIX)

@@ -103,7 +103,12 @@ public interface SegmentStore {
     }
 
     /** Deletes a segment, frees its name and returns its last state. */
-    CompletableFuture<SegmentInfo> deleteSegment(long segmentId);
+    default CompletableFuture<SegmentInfo> deleteSegment(long segmentId) {
+        return deleteSegment(segmentId, OptionalLong.empty());
+    }
+
+    /** Deletes a segment, unless {@code expectedRetentionVersion} is present and not that of its policy. */
+    CompletableFuture<SegmentInfo> deleteSegment(long segmentId, OptionalLong expectedRetentionVersion);
 
     CompletableFuture<SegmentInfo> getSegmentInfo(long segmentId);
 

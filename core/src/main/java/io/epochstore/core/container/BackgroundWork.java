@@ -55,7 +55,12 @@ final class BackgroundWork {
         GcSettings settings = node.config().gc();
         var clock = new ExpiryClock(context, node.wallClockHistory(), settings.maxClockSkew());
         this.truncationGate = new TruncationGate(context, retentionPaused);
-        this.retention = new RetentionEnforcer(context, settings, clock, truncationGate);
+        this.retention = new RetentionEnforcer(
+                context,
+                settings,
+                clock,
+                truncationGate,
+                node.getPartitionGuard().retentionFilter());
         this.suspectIntervals = new SuspectIntervalPruner(context);
         this.collector = new Collector(context, settings, node.gcBudget());
         this.marker =

@@ -10,6 +10,7 @@ import io.epochstore.core.api.IngestPacer;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.core.api.MemoryPool.Priority;
+import io.epochstore.core.api.PartitionGuard;
 import io.epochstore.core.api.TakeoverUsage;
 import io.epochstore.core.format.chunk.SegmentChunkEncoder;
 import io.epochstore.core.format.layout.BucketDirectory;
@@ -49,6 +50,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /** The entry point of the module: owns a node's budgets and block cache, and creates its containers. */
@@ -135,12 +137,18 @@ public final class ContainerRuntime implements ContainerFactory {
                 new BatchBudget(config.gc()),
                 new CommitSchedule(config.commit().policy(), environment),
                 new WallClockHistory(environment.clock()),
+                new AtomicReference<>(PartitionGuard.NONE),
                 AttemptIds.createRandom(environment.random()));
     }
 
     @Override
     public IngestPacer getIngestPacer() {
         return node.compactionMemory().getPacer();
+    }
+
+    @Override
+    public void setPartitionGuard(PartitionGuard guard) {
+        node.partitionGuard().set(guard);
     }
 
     public BlockCache getBlockCache() {

@@ -1,6 +1,9 @@
 package io.epochstore.core.container;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.api.PartitionGuard;
 import io.epochstore.core.format.chunk.SegmentChunkEncoder;
 import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.table.BlockCache;
@@ -20,6 +23,7 @@ import io.epochstore.objectstore.scheduler.StoreSchedulers;
 import io.epochstore.runtime.Environment;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * What the containers of one node share. Thread-safe.
@@ -51,4 +55,9 @@ record NodeResources(
         BatchBudget gcBudget,
         CommitSchedule commitSchedule,
         WallClockHistory wallClockHistory,
-        AttemptIds attemptIds) {}
+        AtomicReference<PartitionGuard> partitionGuard,
+        AttemptIds attemptIds) {
+    PartitionGuard getPartitionGuard() {
+        return requireNonNull(partitionGuard.get());
+    }
+}

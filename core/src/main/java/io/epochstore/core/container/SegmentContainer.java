@@ -183,12 +183,29 @@ record SegmentContainer(ContainerLifecycle lifecycle, Duration gracePeriod, Name
 
     @Override
     public CompletableFuture<SegmentInfo> sealSegment(long segmentId) {
-        return submitSegmentCommand(segmentId, SegmentCommand.forSeal(segmentId));
+        return submitSegmentCommand(segmentId, SegmentCommand.forSeal(segmentId, scope));
     }
 
     @Override
     public CompletableFuture<SegmentInfo> truncateSegment(long segmentId, long offset) {
-        return submitSegmentCommand(segmentId, SegmentCommand.forTruncate(segmentId, offset, gracePeriod));
+        return submitSegmentCommand(segmentId, SegmentCommand.forTruncate(segmentId, offset, scope, gracePeriod))
+                .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof ContainerException refusal
+                                && refusal.getCode() == ErrorCode.INVALID_ARGUMENT
+                                && refusal.getOffset() > 0
+                        ? truncatePartition(segmentId, offset, refusal)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** The caller's access is checked before {@code refusal}, which stands unless a batch starts at {@code offset}. */
+    private CompletableFuture<SegmentInfo> truncatePartition(long segmentId, long offset, ContainerException refusal) {
+        Container privileged = withScope(NameScope.KAFKA);
+        return lifecycle
+                .getPartitionGuard()
+                .boundaryCheck()
+                .isBatchStart(privileged, segmentId, offset)
+                .thenCompose(isStart -> isStart
+                        ? privileged.truncateSegment(segmentId, offset)
+                        : CompletableFuture.failedFuture(refusal));
     }
 
     @Override
@@ -199,8 +216,9 @@ record SegmentContainer(ContainerLifecycle lifecycle, Duration gracePeriod, Name
     }
 
     @Override
-    public CompletableFuture<SegmentInfo> deleteSegment(long segmentId) {
-        return submitSegmentCommand(segmentId, SegmentCommand.forDelete(segmentId, gracePeriod));
+    public CompletableFuture<SegmentInfo> deleteSegment(long segmentId, OptionalLong expectedRetentionVersion) {
+        return submitSegmentCommand(
+                segmentId, SegmentCommand.forDelete(segmentId, expectedRetentionVersion, gracePeriod));
     }
 
     @Override

@@ -36,6 +36,7 @@ public record BrokerContext(
         ClusterMap cluster,
         TopicCatalog catalog,
         TopicCache topics,
+        PauseDetector pauses,
         LocalContainers containers,
         MemoryBudget appendBudget,
         Partitions partitions,

@@ -12,11 +12,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -75,7 +77,7 @@ record TopicAdminHandler(BrokerContext context) {
 
     DeleteTopicsResponseData deleteTopics(Request request) {
         DeleteTopicsRequestData body = request.parseBody(DeleteTopicsRequestData::new);
-        Deadline deadline = createDeadline(body.timeoutMs());
+        Deadline deadline = subtractPause(createDeadline(body.timeoutMs()));
         var response = new DeleteTopicsResponseData();
         response.responses().addAll(context.mapInParallel(request, ImmutableSet.copyOf(body.topicNames()), name -> {
             ApiError error = runChange(
@@ -84,7 +86,7 @@ record TopicAdminHandler(BrokerContext context) {
                     name,
                     name,
                     /* validateOnly= */ false,
-                    () -> context.catalog().deleteTopic(name, deadline));
+                    () -> context.catalog().deleteTopic(name, deadline, () -> checkConnected(request)));
             return new DeleteTopicsResponseData.DeletableTopicResult()
                     .setName(name)
                     .setErrorCode(error.error().code())
@@ -96,7 +98,7 @@ record TopicAdminHandler(BrokerContext context) {
     /** It moves keys to other partitions, which affects every client of the topic, so it needs the same role as a deletion. */
     CreatePartitionsResponseData createPartitions(Request request) {
         CreatePartitionsRequestData body = request.parseBody(CreatePartitionsRequestData::new);
-        Deadline deadline = createDeadline(body.timeoutMs());
+        Deadline deadline = subtractPause(createDeadline(body.timeoutMs()));
         return new CreatePartitionsResponseData().setResults(context.mapInParallel(request, body.topics(), query -> {
             ApiError error = runChange(
                     request,
@@ -104,7 +106,7 @@ record TopicAdminHandler(BrokerContext context) {
                     query.name(),
                     query,
                     body.validateOnly(),
-                    () -> addPartitions(query, body.validateOnly(), deadline));
+                    () -> addPartitions(request, query, body.validateOnly(), deadline));
             return new CreatePartitionsResponseData.CreatePartitionsTopicResult()
                     .setName(query.name())
                     .setErrorCode(error.error().code())
@@ -114,7 +116,7 @@ record TopicAdminHandler(BrokerContext context) {
 
     IncrementalAlterConfigsResponseData alterConfigs(Request request) {
         IncrementalAlterConfigsRequestData body = request.parseBody(IncrementalAlterConfigsRequestData::new);
-        Deadline deadline = BrokerContext.createDeadline(CONFIG_TIMEOUT);
+        Deadline deadline = subtractPause(BrokerContext.createDeadline(CONFIG_TIMEOUT));
         return new IncrementalAlterConfigsResponseData()
                 .setResponses(context.mapInParallel(request, body.resources(), query -> {
                     ApiError error = changeConfig(
@@ -136,7 +138,7 @@ record TopicAdminHandler(BrokerContext context) {
     /** Each setting that the request does not state returns to its default. */
     AlterConfigsResponseData replaceConfigs(Request request) {
         AlterConfigsRequestData body = request.parseBody(AlterConfigsRequestData::new);
-        Deadline deadline = BrokerContext.createDeadline(CONFIG_TIMEOUT);
+        Deadline deadline = subtractPause(BrokerContext.createDeadline(CONFIG_TIMEOUT));
         return new AlterConfigsResponseData().setResponses(context.mapInParallel(request, body.resources(), query -> {
             ApiError error = changeConfig(
                     request, query.resourceType(), query.resourceName(), query, body.validateOnly(), deadline, _ -> {
@@ -204,12 +206,12 @@ record TopicAdminHandler(BrokerContext context) {
         }
     }
 
-    private void addPartitions(CreatePartitionsTopic query, boolean validateOnly, Deadline deadline) {
+    private void addPartitions(Request request, CreatePartitionsTopic query, boolean validateOnly, Deadline deadline) {
         checkNoAssignments(query.assignments());
         Topic topic = context.catalog().requireTopic(query.name(), deadline);
         checkPartitionCount(query.count(), topic.partitionCount() + 1);
         if (!validateOnly) {
-            context.catalog().addPartitions(topic, query.count(), deadline);
+            context.catalog().addPartitions(topic, query.count(), deadline, () -> checkConnected(request));
         }
     }
 
@@ -228,7 +230,7 @@ record TopicAdminHandler(BrokerContext context) {
             Topic topic = context.catalog().requireTopic(name, deadline);
             var _ = change.apply(topic.config());
             if (!validateOnly) {
-                context.catalog().changeConfig(topic, change, deadline);
+                context.catalog().changeConfig(topic, change, deadline, () -> checkConnected(request));
             }
         });
     }
@@ -288,6 +290,18 @@ record TopicAdminHandler(BrokerContext context) {
         } catch (RuntimeException failure) {
             return context.errors().mapFailure(request, failure);
         }
+    }
+
+    /** A request names its topic only by name, so it must not apply after its client has given up: the name may belong to another topic by then. */
+    private static void checkConnected(Request request) {
+        if (request.getDisconnection().isDone()) {
+            throw new TimeoutException("the client has closed its connection");
+        }
+    }
+
+    /** For the same reason, the time that a request may have waited for a paused node counts toward its timeout. */
+    private Deadline subtractPause(Deadline deadline) {
+        return deadline.offset(-context.pauses().getRecentPause().toNanos(), TimeUnit.NANOSECONDS);
     }
 
     /** A timeout of 0 asks for no wait, but the change must still complete. */

@@ -86,6 +86,6 @@ final class TopicResolver {
 
     /** Throws if the partition does not exist, is not accessible or has another leader. */
     Partition getPartition(String name, int index) {
-        return context.partitions().getPartition(getTopic(name, index).getSegmentName(index), request::chargeHeap);
+        return context.partitions().getPartition(getTopic(name, index), index, request::chargeHeap);
     }
 }

@@ -9,7 +9,11 @@ import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.AttributeScan;
 import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.kafka.topic.CatalogedPartition;
+import io.epochstore.kafka.topic.SegmentAccess;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import java.time.Duration;
@@ -21,7 +25,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +54,7 @@ public final class Partition {
 
     private final Container container;
     private final String segmentName;
+    private final CatalogedPartition listing;
     private final Environment environment;
     private final PartitionWriter writer;
     private final LoadLimiter loads;
@@ -83,6 +91,7 @@ public final class Partition {
             long segmentId, long startPosition, PartitionTail tail, PartitionOrigins origins, boolean endProved) {
         static State decode(AttributeScan scan) {
             SegmentInfo segment = scan.segment();
+            SegmentAccess.checkImportFinished(segment.name(), segment.importOpen());
             Map<Long, AttributeValue> values = scan.attributes().stream()
                     .collect(Collectors.toMap(attribute -> attribute.key().index(), Attribute::value));
             PartitionTail tail = PartitionTail.findIn(values);
@@ -103,12 +112,14 @@ public final class Partition {
     Partition(
             Container container,
             String segmentName,
+            CatalogedPartition listing,
             Environment environment,
             Cache<PartitionWriter.ProducerKey, ProducerState> idleProducers,
             LoadLimiter loads) {
         this.loads = loads;
         this.container = container;
         this.segmentName = segmentName;
+        this.listing = listing;
         this.environment = environment;
         this.writer = new PartitionWriter(this, environment, idleProducers);
     }
@@ -139,8 +150,7 @@ public final class Partition {
         }
         LoadLimiter.Load<State> load = loads.submitQuery(LoadLimiter.Kind.STATE, () -> {
             dequeueRead(read);
-            return resolveSegmentId()
-                    .thenCompose(segmentId -> container.scanAttributes(segmentId, STATE_RANGE, STATE_ATTRIBUTE_COUNT))
+            return useSegmentId(segmentId -> container.scanAttributes(segmentId, STATE_RANGE, STATE_ATTRIBUTE_COUNT))
                     .thenApply(State::decode)
                     .whenComplete((result, _) -> installState(result));
         });
@@ -261,14 +271,47 @@ public final class Partition {
         return segmentName;
     }
 
-    CompletableFuture<Long> resolveSegmentId() {
+    /** Runs {@code use}, which is linearizable and fails if the id is outdated. It is repeated if another segment has the name by then. */
+    <T> CompletableFuture<T> useSegmentId(LongFunction<CompletableFuture<T>> use) {
+        State known;
         synchronized (this) {
-            if (state != null) {
-                return CompletableFuture.completedFuture(state.segmentId());
-            }
+            known = state;
         }
-        // Each use of the id is linearizable, and fails if it is outdated.
-        return readUnconfirmedState().thenApply(State::segmentId);
+        CompletableFuture<Long> segmentId =
+                known == null ? lookUpSegmentId() : CompletableFuture.completedFuture(known.segmentId());
+        return recoverFromAbsence(segmentId.thenCompose(use::apply), () -> {
+            installState(null);
+            return lookUpSegmentId().thenCompose(use::apply);
+        });
+    }
+
+    /**
+     * The name alone does not prove that an active topic lists the segment, which may be the copy of a deleted partition. An origin under its
+     * id does, and so does a later read of the catalog: the topic's deletion then ends that id.
+     */
+    private CompletableFuture<Long> lookUpSegmentId() {
+        return recoverFromAbsence(readUnconfirmedState(), this::createSegment)
+                .thenCompose(found -> found.findOrigin().isPresent()
+                        ? CompletableFuture.completedFuture(found.segmentId())
+                        : listing.confirmListing().thenApply(_ -> found.segmentId()));
+    }
+
+    /** The container's linearizable read keeps a fenced owner from reporting a segment as missing. */
+    private CompletableFuture<State> createSegment() {
+        return listing.createSegment()
+                .thenCompose(_ -> recoverFromAbsence(
+                        container.getSegmentInfo(segmentName).thenCompose(_ -> readUnconfirmedState()),
+                        () -> CompletableFuture.failedFuture(new KafkaStorageException(
+                                "segment %s was deleted; run 'epochstore segment recover' for it, or delete its topic"
+                                        .formatted(segmentName)))));
+    }
+
+    private static <T> CompletableFuture<T> recoverFromAbsence(
+            CompletableFuture<T> attempt, Supplier<CompletableFuture<T>> fallback) {
+        return attempt.exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof ContainerException refusal
+                        && refusal.getCode() == ErrorCode.SEGMENT_NOT_FOUND
+                ? fallback.get()
+                : CompletableFuture.failedFuture(failure));
     }
 
     /** Advances the known state to {@code durable}. Null, after a failure, makes the next request read the state again. */
@@ -277,6 +320,7 @@ public final class Partition {
             confirmedNanos = environment.clock().nanoTime();
             if (durable != null
                     && state != null
+                    && durable.segmentId() == state.segmentId()
                     && (durable.tail().endOffset() < state.tail().endOffset() || durable.equals(state))) {
                 return;
             }

@@ -31,8 +31,9 @@ public interface PartitionEnds {
 
     private static End readAtLeader(ClusterSegments segments, Topic topic, int partitionIndex, Deadline deadline) {
         String name = topic.getSegmentName(partitionIndex);
-        long segmentId =
-                segments.findSegmentId(name, deadline).orElseThrow(() -> TopicCatalog.newUnknownTopic(topic.name()));
+        long segmentId = segments.findSegment(name, deadline)
+                .orElseThrow(() -> TopicCatalog.newUnknownTopic(topic.name()))
+                .getSegmentId();
         AttributeRange range = Partition.STATE_RANGE;
         ScanAttributesRequest request = ScanAttributesRequest.newBuilder()
                 .setSegmentId(segmentId)

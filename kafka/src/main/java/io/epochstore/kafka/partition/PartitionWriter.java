@@ -181,9 +181,7 @@ public final class PartitionWriter {
         }
         opening = partition
                 .getLoads()
-                .submitQuery(
-                        LoadLimiter.Kind.WRITER,
-                        () -> partition.resolveSegmentId().thenCompose(this::startGeneration));
+                .submitQuery(LoadLimiter.Kind.WRITER, () -> partition.useSegmentId(this::startGeneration));
         executeAfter(
                 opening.result(),
                 result -> {

@@ -5,6 +5,8 @@ import com.google.common.cache.CacheBuilder;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.kafka.topic.LocalContainers;
+import io.epochstore.kafka.topic.Topic;
+import io.epochstore.kafka.topic.TopicCache;
 import io.epochstore.runtime.Environment;
 import io.epochstore.server.host.RequestException;
 import java.util.Optional;
@@ -20,6 +22,7 @@ public final class Partitions {
     private static final int PRODUCER_BYTES = 1024;
 
     private final LocalContainers containers;
+    private final TopicCache topics;
     private final Environment environment;
     private final Cache<PartitionWriter.ProducerKey, ProducerState> idleProducers;
     private final MemoryBudget loadBudget;
@@ -28,8 +31,9 @@ public final class Partitions {
     private final PartitionCache partitions;
 
     /** The partitions get 2/3 of {@code capacityBytes}, and the producers' states and the running queries 1/6 each. */
-    public Partitions(LocalContainers containers, Environment environment, long capacityBytes) {
+    public Partitions(LocalContainers containers, TopicCache topics, Environment environment, long capacityBytes) {
         this.containers = containers;
+        this.topics = topics;
         this.environment = environment;
         this.partitions = new PartitionCache(environment, capacityBytes * 2 / 3 / PARTITION_BYTES);
         this.idleProducers = CacheBuilder.newBuilder()
@@ -39,11 +43,12 @@ public final class Partitions {
     }
 
     /**
-     * Returns the partition in the segment {@code segmentName}, or throws {@link RequestException} if another node leads it.
+     * Returns partition {@code index} of {@code topic}, or throws {@link RequestException} if another node leads it.
      *
      * @param chargeHeap receives the size of an instance that this call has evicted, since requests may still use that
      */
-    public Partition getPartition(String segmentName, LongConsumer chargeHeap) {
+    public Partition getPartition(Topic topic, int index, LongConsumer chargeHeap) {
+        String segmentName = topic.getSegmentName(index);
         int containerId = containers.router().getContainerOfName(segmentName);
         Container container = containers.router().getContainer(containerId);
         Partition partition;
@@ -56,7 +61,13 @@ public final class Partitions {
                 return cached.get();
             }
             var loads = new LoadLimiter(loadBudget, containerId, environment.scheduler());
-            partition = new Partition(container, segmentName, environment, idleProducers, loads);
+            partition = new Partition(
+                    container,
+                    segmentName,
+                    topics.getCatalogedPartition(topic, index),
+                    environment,
+                    idleProducers,
+                    loads);
             evicted = partitions.putPartition(partition);
         }
         evicted.ifPresent(victim -> {

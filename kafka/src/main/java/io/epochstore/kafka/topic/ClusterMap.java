@@ -65,8 +65,12 @@ public record ClusterMap(HostContext context) {
      * that has failed, from which a Kafka client cannot fall back.
      */
     public Optional<Member> findOwner(String segmentName) {
+        return findOwner(getContainerId(segmentName));
+    }
+
+    Optional<Member> findOwner(int containerId) {
         Assignment assignment = context.coordinator().getView().assignment();
-        long owner = assignment.getContainers(getContainerId(segmentName)).getOwner();
+        long owner = assignment.getContainers(containerId).getOwner();
         return assignment.getMembersList().stream()
                 .filter(entry -> entry.getLive() && entry.getMember().getIncarnation() == owner)
                 .map(MemberEntry::getMember)
@@ -74,8 +78,11 @@ public record ClusterMap(HostContext context) {
     }
 
     int getContainerId(String segmentName) {
-        return Routing.getContainerOfName(
-                segmentName, context.coordinator().getView().assignment().getContainersCount());
+        return Routing.getContainerOfName(segmentName, getContainerCount());
+    }
+
+    int getContainerCount() {
+        return context.coordinator().getView().assignment().getContainersCount();
     }
 
     List<Integer> listLocalContainerIds() {

@@ -6,6 +6,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.protocol.CallHeaders;
 import io.epochstore.protocol.v1.AttributeEntry;
@@ -15,13 +16,18 @@ import io.epochstore.protocol.v1.DeleteSegmentResponse;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.GetSegmentInfoRequest;
+import io.epochstore.protocol.v1.ListRecoverableRequest;
+import io.epochstore.protocol.v1.ListRecoverableResponse;
 import io.epochstore.protocol.v1.ListRulesRequest;
 import io.epochstore.protocol.v1.ListRulesResponse;
+import io.epochstore.protocol.v1.ListSegmentsRequest;
+import io.epochstore.protocol.v1.ListSegmentsResponse;
 import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.RetentionLimits;
 import io.epochstore.protocol.v1.RuleDescription;
 import io.epochstore.protocol.v1.ScanAttributesRequest;
 import io.epochstore.protocol.v1.ScanAttributesResponse;
+import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.protocol.v1.SegmentResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SetRetentionRequest;
@@ -46,13 +52,14 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -60,11 +67,12 @@ import org.apache.kafka.common.errors.TimeoutException;
  * Calls the owners of segments on behalf of this node, at their peer addresses. Methods block, and follow takeovers until their
  * deadline. They throw {@link TimeoutException} after that, and {@link RequestException} for a refusal. Thread-safe.
  */
-public final class ClusterSegments implements AutoCloseable {
+public final class ClusterSegments implements NodeSegmentAccess, AutoCloseable {
     /** Doubles with each attempt. A paused owner never replies, and loses its containers in about this time. */
     private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
 
     private static final int MAX_CONCURRENT_LISTINGS = 32;
+    private static final int LISTING_PAGE_SIZE = 100;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration CHANNEL_IDLE_TIMEOUT = Duration.ofMinutes(10);
     private static final Set<ErrorReason> RETRYABLE_REASONS = EnumSet.of(
@@ -98,19 +106,28 @@ public final class ClusterSegments implements AutoCloseable {
                 .build(CacheLoader.from(channelFactory::openRelayChannel));
     }
 
-    /** Creates the segment unless it exists. The version keeps a delayed copy from creating it again after its deletion. */
-    void createSegment(String name, RetentionLimits retention, Deadline deadline) {
-        CreateSegmentRequest.Builder request =
-                CreateSegmentRequest.newBuilder().setName(name).setRetention(retention);
-        ErrorDetail error = callWithVersion(
-                name,
-                SegmentServiceGrpc.getCreateSegmentMethod(),
-                version -> request.setExpectedVersion(version).build(),
-                deadline);
-        checkResult(error, ErrorReason.SEGMENT_EXISTS);
+    @Override
+    public OptionalLong readNameVersion(String name, Deadline deadline) {
+        // Version 0 never matches.
+        ErrorDetail error = sendCreation(name, RetentionLimits.getDefaultInstance(), 0, deadline)
+                .getError();
+        checkResult(error, ErrorReason.SEGMENT_EXISTS, ErrorReason.VERSION_MISMATCH);
+        return error.getReason() == ErrorReason.VERSION_MISMATCH
+                ? OptionalLong.of(error.getCurrentVersion())
+                : OptionalLong.empty();
     }
 
-    public OptionalLong findSegmentId(String name, Deadline deadline) {
+    @Override
+    public Optional<SegmentDescription> createSegment(
+            String name, RetentionLimits retention, long nameVersion, Deadline deadline) {
+        SegmentResponse response = sendCreation(name, retention, nameVersion, deadline);
+        return checkResult(response.getError(), ErrorReason.SEGMENT_EXISTS, ErrorReason.VERSION_MISMATCH)
+                ? Optional.of(response.getSegment())
+                : Optional.empty();
+    }
+
+    @Override
+    public Optional<SegmentDescription> findSegment(String name, Deadline deadline) {
         SegmentResponse response = callOwner(
                 name,
                 SegmentServiceGrpc.getGetSegmentInfoMethod(),
@@ -118,39 +135,104 @@ public final class ClusterSegments implements AutoCloseable {
                 SegmentResponse::getError,
                 deadline);
         return checkResult(response.getError(), ErrorReason.SEGMENT_NOT_FOUND)
-                ? OptionalLong.of(response.getSegment().getSegmentId())
-                : OptionalLong.empty();
+                ? Optional.of(response.getSegment())
+                : Optional.empty();
     }
 
-    /** Does nothing if the segment does not exist. */
-    void setRetention(String name, RetentionLimits retention, Deadline deadline) {
-        findSegmentId(name, deadline).ifPresent(segmentId -> {
-            SetRetentionRequest.Builder request =
-                    SetRetentionRequest.newBuilder().setSegmentId(segmentId).setRetention(retention);
-            ErrorDetail error = callWithVersion(
+    @Override
+    public boolean isRecoverable(String name, Deadline deadline) {
+        ListRecoverableRequest.Builder request = ListRecoverableRequest.newBuilder()
+                .setContainerId(cluster.getContainerId(name))
+                .setNamePrefix(name);
+        do {
+            ListRecoverableResponse page = callOwner(
                     name,
-                    SegmentServiceGrpc.getSetRetentionMethod(),
-                    version -> request.setExpectedVersion(version).build(),
+                    ProtectionServiceGrpc.getListRecoverableMethod(),
+                    request.build(),
+                    ListRecoverableResponse::getError,
                     deadline);
-            checkResult(error, ErrorReason.SEGMENT_NOT_FOUND);
-        });
+            checkResult(page.getError());
+            if (page.getSegmentsList().stream()
+                    .anyMatch(
+                            segment -> segment.getDeleted() && segment.getName().equals(name))) {
+                return true;
+            }
+            request.setCursor(page.getNextCursor());
+        } while (request.getCursor() != 0);
+        return false;
     }
 
-    /** Does nothing if the segment does not exist. */
-    void deleteSegment(String name, Deadline deadline) {
-        findSegmentId(name, deadline).ifPresent(segmentId -> {
-            DeleteSegmentResponse response = callOwner(
-                    name,
-                    SegmentServiceGrpc.getDeleteSegmentMethod(),
-                    DeleteSegmentRequest.newBuilder().setSegmentId(segmentId).build(),
-                    DeleteSegmentResponse::getError,
-                    deadline);
-            checkResult(response.getError(), ErrorReason.SEGMENT_NOT_FOUND);
-        });
+    @Override
+    public boolean setRetention(SegmentDescription segment, RetentionLimits retention, Deadline deadline) {
+        SegmentResponse response = callOwner(
+                segment.getName(),
+                SegmentServiceGrpc.getSetRetentionMethod(),
+                SetRetentionRequest.newBuilder()
+                        .setSegmentId(segment.getSegmentId())
+                        .setRetention(retention)
+                        .setExpectedVersion(segment.getRetentionVersion())
+                        .build(),
+                SegmentResponse::getError,
+                deadline);
+        return checkResult(response.getError(), ErrorReason.SEGMENT_NOT_FOUND, ErrorReason.VERSION_MISMATCH);
     }
 
-    /** Throws {@link PolicyViolationException} if a legal hold selects any of the segments. */
-    void checkNotHeld(List<String> names, Deadline deadline) {
+    @Override
+    public boolean deleteSegment(SegmentDescription segment, Deadline deadline) {
+        ErrorDetail error = callOwner(
+                        segment.getName(),
+                        SegmentServiceGrpc.getDeleteSegmentMethod(),
+                        DeleteSegmentRequest.newBuilder()
+                                .setSegmentId(segment.getSegmentId())
+                                .setExpectedRetentionVersion(segment.getRetentionVersion())
+                                .build(),
+                        DeleteSegmentResponse::getError,
+                        deadline)
+                .getError();
+        checkResult(error, ErrorReason.SEGMENT_NOT_FOUND, ErrorReason.VERSION_MISMATCH);
+        return error.getReason() != ErrorReason.VERSION_MISMATCH;
+    }
+
+    @Override
+    public Optional<String> findWrittenPartition(Deadline deadline) {
+        return Parallel.map(
+                        scheduler,
+                        "kafka-listing",
+                        MAX_CONCURRENT_LISTINGS,
+                        IntStream.range(0, cluster.getContainerCount()).boxed().toList(),
+                        containerId -> findWrittenPartition(containerId, deadline))
+                .stream()
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    private Optional<String> findWrittenPartition(int containerId, Deadline deadline) {
+        ListSegmentsRequest.Builder request = ListSegmentsRequest.newBuilder()
+                .setContainerId(containerId)
+                .setNamePrefix(KafkaSegments.PARTITION_PREFIX)
+                .setPageSize(LISTING_PAGE_SIZE);
+        while (true) {
+            ListSegmentsResponse page = callContainer(
+                    containerId,
+                    SegmentServiceGrpc.getListSegmentsMethod(),
+                    request.build(),
+                    ListSegmentsResponse::getError,
+                    deadline);
+            checkResult(page.getError());
+            Optional<String> found = page.getSegmentsList().stream()
+                    .filter(segment -> segment.getLength() > 0)
+                    .map(SegmentDescription::getName)
+                    .filter(KafkaSegments::isPartition)
+                    .findFirst();
+            if (found.isPresent() || !page.getHasMore()) {
+                return found;
+            }
+            request.setStartAfterName(page.getSegmentsList().getLast().getName());
+        }
+    }
+
+    @Override
+    public void checkNotHeld(List<String> names, Deadline deadline) {
         List<List<String>> namesByContainer = List.copyOf(names.stream()
                 .collect(Collectors.groupingBy(cluster::getContainerId))
                 .values());
@@ -163,7 +245,7 @@ public final class ClusterSegments implements AutoCloseable {
                             .build(),
                     ListRulesResponse::getError,
                     deadline);
-            checkResult(response.getError(), ErrorReason.ERROR_REASON_UNSPECIFIED);
+            checkResult(response.getError());
             for (RuleDescription rule : response.getRulesList()) {
                 var key = new SegmentRule.Key(
                         rule.getKey().getHoldName(),
@@ -176,6 +258,7 @@ public final class ClusterSegments implements AutoCloseable {
         });
     }
 
+    @Override
     public List<AttributeEntry> scanAttributes(String name, ScanAttributesRequest request, Deadline deadline) {
         ScanAttributesResponse response = callOwner(
                 name,
@@ -183,12 +266,13 @@ public final class ClusterSegments implements AutoCloseable {
                 request,
                 ScanAttributesResponse::getError,
                 deadline);
-        checkResult(response.getError(), ErrorReason.ERROR_REASON_UNSPECIFIED);
+        checkResult(response.getError());
+        SegmentAccess.checkImportFinished(name, response.getSegment().getImportOpen());
         return response.getEntriesList();
     }
 
-    /** Returns false if a condition does not hold, which may be the effect of an earlier attempt of this call. */
-    boolean updateAttributes(String name, UpdateAttributesRequest request, Deadline deadline) {
+    @Override
+    public boolean updateAttributes(String name, UpdateAttributesRequest request, Deadline deadline) {
         SegmentResponse response = callOwner(
                 name, SegmentServiceGrpc.getUpdateAttributesMethod(), request, SegmentResponse::getError, deadline);
         return checkResult(response.getError(), ErrorReason.ATTRIBUTE_MISMATCH);
@@ -200,38 +284,43 @@ public final class ClusterSegments implements AutoCloseable {
         channels.invalidateAll();
     }
 
-    /** Returns true for a success and false for {@code toleratedReason}. */
+    /** Returns true for a success and false for {@code toleratedReasons}. */
     @CanIgnoreReturnValue
-    private static boolean checkResult(ErrorDetail error, ErrorReason toleratedReason) {
+    private static boolean checkResult(ErrorDetail error, ErrorReason... toleratedReasons) {
         if (error.equals(ErrorDetail.getDefaultInstance())) {
             return true;
         }
-        if (error.getReason() != toleratedReason) {
+        if (!List.of(toleratedReasons).contains(error.getReason())) {
             throw new RequestException(error.getReason(), error.getMessage());
         }
         return false;
     }
 
-    private <Q> ErrorDetail callWithVersion(
+    private SegmentResponse sendCreation(String name, RetentionLimits retention, long nameVersion, Deadline deadline) {
+        return callOwner(
+                name,
+                SegmentServiceGrpc.getCreateSegmentMethod(),
+                CreateSegmentRequest.newBuilder()
+                        .setName(name)
+                        .setRetention(retention)
+                        .setExpectedVersion(nameVersion)
+                        .build(),
+                SegmentResponse::getError,
+                deadline);
+    }
+
+    private <Q, R> R callOwner(
             String name,
-            MethodDescriptor<Q, SegmentResponse> method,
-            LongFunction<Q> createRequest,
+            MethodDescriptor<Q, R> method,
+            Q request,
+            Function<R, ErrorDetail> getError,
             Deadline deadline) {
-        long version = 0;
-        while (true) {
-            ErrorDetail error = callOwner(
-                            name, method, createRequest.apply(version), SegmentResponse::getError, deadline)
-                    .getError();
-            if (error.getReason() != ErrorReason.VERSION_MISMATCH) {
-                return error;
-            }
-            version = error.getCurrentVersion();
-        }
+        return callContainer(cluster.getContainerId(name), method, request, getError, deadline);
     }
 
     /** Returns the first response that has no retryable error. */
-    private <Q, R> R callOwner(
-            String name,
+    private <Q, R> R callContainer(
+            int containerId,
             MethodDescriptor<Q, R> method,
             Q request,
             Function<R, ErrorDetail> getError,
@@ -239,7 +328,8 @@ public final class ClusterSegments implements AutoCloseable {
         Duration attemptTimeout = FIRST_ATTEMPT_TIMEOUT;
         String lastError = "its container has no owner";
         for (; !deadline.isExpired() && !closed; scheduler.sleep(RETRY_DELAY)) {
-            String address = cluster.findOwner(name).map(Member::getPeerAddress).orElse(null);
+            String address =
+                    cluster.findOwner(containerId).map(Member::getPeerAddress).orElse(null);
             if (address == null) {
                 continue;
             }
@@ -267,7 +357,8 @@ public final class ClusterSegments implements AutoCloseable {
                 }
             }
         }
-        throw new TimeoutException("%s of %s timed out: %s".formatted(method.getBareMethodName(), name, lastError));
+        throw new TimeoutException(
+                "%s in container %d timed out: %s".formatted(method.getBareMethodName(), containerId, lastError));
     }
 
     private record ResultObserver<R>(CompletableFuture<R> result) implements StreamObserver<R> {

@@ -4,7 +4,8 @@ import io.epochstore.core.api.Container;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.rpc.call.RequestRouter;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The containers of this node. Thread-safe. */
 public record LocalContainers(RequestRouter router, ClusterMap cluster) {
@@ -22,14 +23,19 @@ public record LocalContainers(RequestRouter router, ClusterMap cluster) {
 
     /** Returns those assigned containers that have an instance. */
     public List<Container> listRunningContainers() {
-        return cluster.listLocalContainerIds().stream()
-                .flatMap(containerId -> {
-                    try {
-                        return Stream.of(router.getContainer(containerId));
-                    } catch (RequestException _) {
-                        return Stream.empty();
-                    }
-                })
-                .toList();
+        return List.copyOf(getRunningContainers().values());
+    }
+
+    /** Returns {@link #listRunningContainers} by their ids. */
+    public Map<Integer, Container> getRunningContainers() {
+        Map<Integer, Container> containers = new TreeMap<>();
+        for (int containerId : cluster.listLocalContainerIds()) {
+            try {
+                containers.put(containerId, router.getContainer(containerId));
+            } catch (RequestException _) {
+                // It has no instance yet.
+            }
+        }
+        return containers;
     }
 }

@@ -1,12 +1,13 @@
 package io.epochstore.kafka.topic;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
+import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
-import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 
 /**
@@ -27,11 +28,6 @@ public record Topic(
         long catalogSegmentId) {
     public static final int MAX_PARTITION_COUNT = 4096;
 
-    private static final String SEGMENT_PREFIX = "kafka/";
-
-    /** Leaves room in a segment's name for the prefix, the serial and the partition. */
-    private static final int MAX_NAME_LENGTH_IN_SEGMENT = 220;
-
     /** Odd and large, so that the ids of a returned topic differ from those under other catalogs. */
     private static final long RETURN_ID_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
@@ -48,7 +44,7 @@ public record Topic(
 
     /** Returns the name prefix on which a caller needs a grant for the topic {@code name}. */
     public static String getGrantPrefix(String name) {
-        return SEGMENT_PREFIX + name + "/";
+        return KafkaSegments.PARTITION_PREFIX + name + "/";
     }
 
     /** Returns the part of a topic's id that a restore keeps. */
@@ -65,8 +61,16 @@ public record Topic(
     }
 
     public String getSegmentName(int partitionIndex) {
-        return getGrantPrefix(Ascii.truncate(name, MAX_NAME_LENGTH_IN_SEGMENT, "~"))
-                + HexFormat.of().toHexDigits(serial) + "/" + partitionIndex;
+        return SegmentPrefix.ofTopic(this).toString() + partitionIndex;
+    }
+
+    List<Integer> listPartitionIndexes() {
+        return IntStream.range(0, partitionCount).boxed().toList();
+    }
+
+    /** Returns whether {@code later} is this topic, and has not been deleted since. */
+    boolean isContinuedBy(Topic later) {
+        return later.isActive() && later.getId().equals(getId());
     }
 
     /** Returns this deleted topic as an active one. Its encoding differs from every earlier one, so a delayed deletion has no effect. Its id
@@ -107,7 +111,7 @@ public record Topic(
 
     @SuppressWarnings("EnumOrdinal")
     public static Topic decode(ByteString value, long catalogSegmentId) {
-        var reader = new BinaryReader(TopicCatalog.SEGMENT_NAME, value.toByteArray());
+        var reader = new BinaryReader(KafkaSegments.CATALOG_NAME, value.toByteArray());
         int version = reader.readByte();
         if (version != ENCODING_VERSION) {
             throw reader.newUnknownTag("topic encoding", version);

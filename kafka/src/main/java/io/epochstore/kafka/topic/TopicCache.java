@@ -7,15 +7,20 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.RequestException;
 import io.grpc.Deadline;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.errors.RetriableException;
 
 /**
- * The topics that this node has seen, so that produce and fetch requests do not depend on the catalog's container. An outdated
- * entry names segments that no longer exist, and is then read again. Thread-safe.
+ * The topics that this node has seen, so that produce and fetch requests do not wait for the catalog's container. An outdated entry
+ * misdirects no record, since a partition {@linkplain #getCatalogedPartition confirms} each new segment. Thread-safe.
  */
 public final class TopicCache {
     /** The timeout of the deadline of {@link #findLatest}. */
@@ -24,17 +29,21 @@ public final class TopicCache {
     /** How long a client that asks for the leaders of a known topic waits for the catalog, whose owner may have failed too. */
     private static final Duration FRESHNESS_TIMEOUT = Duration.ofSeconds(1);
 
-    /** Bounds how long this node applies settings that another one has changed. */
-    private static final long REFRESH_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+    /** Bounds how long this node applies settings that another one has changed, unless the catalog is unavailable. */
+    private static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final int ENTRY_BYTES = 1024;
 
-    private record Entry(Topic topic, long readNanos) {}
+    /** {@code checkNanos} is {@code readNanos}, or the later time at which the catalog was unavailable. */
+    private record Entry(Topic topic, long readNanos, long checkNanos) {}
 
     private final TopicCatalog catalog;
     private final Environment environment;
     private final Cache<String, Entry> entries;
-    private final Set<String> runningRefreshes = ConcurrentHashMap.newKeySet();
+
+    // Guarded by this.
+    private final Set<String> runningReads = new HashSet<>();
+    private final Map<String, CompletableFuture<Optional<Topic>>> nextReads = new HashMap<>();
 
     public TopicCache(TopicCatalog catalog, Environment environment, long capacityBytes) {
         this.catalog = catalog;
@@ -44,13 +53,17 @@ public final class TopicCache {
                 .build();
     }
 
-    /** Returns the cached topic if it has {@code partitionIndex}. */
+    /** Returns the cached topic if it is recent and has {@code partitionIndex}. A topic in use is read again before it expires. */
     public Optional<Topic> findCached(String name, int partitionIndex) {
         Entry cached = entries.getIfPresent(name);
-        if (cached != null && environment.clock().nanoTime() - cached.readNanos() > REFRESH_INTERVAL_NANOS) {
+        long nowNanos = environment.clock().nanoTime();
+        if (cached == null || nowNanos - cached.checkNanos() > MAX_AGE_NANOS) {
+            return Optional.empty();
+        }
+        if (nowNanos - cached.readNanos() > MAX_AGE_NANOS / 2) {
             startRefresh(name);
         }
-        return Optional.ofNullable(cached).map(Entry::topic).filter(topic -> partitionIndex < topic.partitionCount());
+        return Optional.of(cached.topic()).filter(topic -> partitionIndex < topic.partitionCount());
     }
 
     /** Reads the catalog, and falls back to the cached topic if that is unavailable. Blocks. */
@@ -64,23 +77,86 @@ public final class TopicCache {
             return readTopic(
                     name,
                     deadline.offset(FRESHNESS_TIMEOUT.minus(LOOKUP_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS));
-        } catch (TimeoutException | RequestException _) {
+        } catch (RetriableException | RequestException _) {
+            // Otherwise each request would wait during an outage.
+            entries.asMap()
+                    .replace(
+                            name,
+                            cached,
+                            new Entry(
+                                    cached.topic(),
+                                    cached.readNanos(),
+                                    environment.clock().nanoTime()));
             return Optional.of(cached.topic());
         }
     }
 
     /** Reads the topic again in the background, unless that is already in progress. */
     public void startRefresh(String name) {
-        if (runningRefreshes.add(name)) {
-            Futures.addListener(
-                    environment
-                            .scheduler()
-                            .fork(
-                                    "kafka-topic-refresh",
-                                    () -> readTopic(
-                                            name, Deadline.after(LOOKUP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))),
-                    () -> runningRefreshes.remove(name));
+        synchronized (this) {
+            if (!runningReads.add(name)) {
+                return;
+            }
         }
+        startRead(name, new CompletableFuture<>());
+    }
+
+    /** Returns the view of partition {@code index} of {@code topic}, which stays valid if the topic is deleted and recovered. */
+    public CatalogedPartition getCatalogedPartition(Topic topic, int index) {
+        String name = topic.name();
+        long serial = topic.serial();
+        return new CatalogedPartition() {
+            @Override
+            public CompletableFuture<Topic> confirmListing() {
+                return joinNextRead(name).thenApply(found -> {
+                    Topic current = found.orElseThrow(() -> TopicCatalog.newUnknownTopic(name));
+                    if (current.serial() != serial || index >= current.partitionCount()) {
+                        throw new NotLeaderOrFollowerException("topic '" + name + "' was created again");
+                    }
+                    return current;
+                });
+            }
+
+            @Override
+            public CompletableFuture<?> createSegment() {
+                return confirmListing()
+                        .thenCompose(current -> environment
+                                .scheduler()
+                                .forkAction(
+                                        "kafka-partition-creation",
+                                        () -> catalog.reconcilePartitions(current, List.of(index), createDeadline())));
+            }
+        };
+    }
+
+    /** Returns the result of a read that starts after this call. Concurrent callers share it. */
+    private CompletableFuture<Optional<Topic>> joinNextRead(String name) {
+        var result = new CompletableFuture<Optional<Topic>>();
+        synchronized (this) {
+            if (!runningReads.add(name)) {
+                return nextReads.computeIfAbsent(name, _ -> result);
+            }
+        }
+        startRead(name, result);
+        return result;
+    }
+
+    private void startRead(String name, CompletableFuture<Optional<Topic>> result) {
+        CompletableFuture<Optional<Topic>> read =
+                environment.scheduler().fork("kafka-topic-refresh", () -> readTopic(name, createDeadline()));
+        Futures.addListener(read, () -> takeNextRead(name).ifPresent(next -> startRead(name, next)));
+        Futures.addCallback(read, result::complete, result::completeExceptionally);
+    }
+
+    private synchronized Optional<CompletableFuture<Optional<Topic>>> takeNextRead(String name) {
+        if (!nextReads.containsKey(name)) {
+            runningReads.remove(name);
+        }
+        return Optional.ofNullable(nextReads.remove(name));
+    }
+
+    private static Deadline createDeadline() {
+        return Deadline.after(LOOKUP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Call it after this node has changed the topic. */
@@ -97,7 +173,7 @@ public final class TopicCache {
                         name,
                         (_, cached) -> cached != null && cached.readNanos() - startNanos > 0
                                 ? cached
-                                : found.map(topic -> new Entry(topic, startNanos))
+                                : found.map(topic -> new Entry(topic, startNanos, startNanos))
                                         .orElse(null));
         return found;
     }

@@ -1,20 +1,11 @@
 package io.epochstore.kafka.topic;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.epochstore.core.api.Limits;
-import io.epochstore.protocol.v1.AttributeChanges;
-import io.epochstore.protocol.v1.AttributeCondition;
-import io.epochstore.protocol.v1.AttributeInterval;
-import io.epochstore.protocol.v1.AttributePut;
+import io.epochstore.core.api.KafkaSegments;
+import io.epochstore.kafka.topic.PartitionSegments.Change;
+import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.RetentionLimits;
-import io.epochstore.protocol.v1.ScanAttributesRequest;
-import io.epochstore.protocol.v1.UpdateAttributesRequest;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
-import io.epochstore.runtime.Parallel;
 import io.epochstore.server.host.RequestException;
 import io.grpc.Deadline;
 import java.time.Duration;
@@ -23,40 +14,39 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The topics of the cluster, as the attributes of one segment. Any node changes them, by compare-and-set. Methods block, and
- * throw as those of {@link ClusterSegments} do, or an {@link ApiException}. Thread-safe.
+ * The topics of the cluster. Methods block, and throw as those of {@link ClusterSegments} do, or an {@link ApiException}. Thread-safe.
  *
- * <p>A partition's segment is created before the catalog lists it, and deleted while the entry is {@code DELETING}. A listed
- * partition therefore exists, and a topic is created again only after all its earlier segments are gone.
+ * <p>A change takes effect when any node replaces the topic's entry, by compare-and-set. The {@link PartitionSegments} follow, and other
+ * nodes complete that if the first one fails. A topic is created again only after all its earlier segments are gone.
+ *
+ * <p>A parameter {@code checkRequest} runs before each attempt to replace the entry, and throws if the change is no longer requested.
  */
 public final class TopicCatalog {
-    public static final String SEGMENT_NAME = "kafka-internal/topics";
-
-    public static final long NAMESPACE = 1;
-
-    /** The calls that all changes together run in addition to one each. */
-    private static final int MAX_ADDITIONAL_CALLS = 256;
+    private static final Logger LOG = LoggerFactory.getLogger(TopicCatalog.class);
 
     private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(2);
-    private static final long UNKNOWN_ID = -1;
 
-    private final ClusterSegments segments;
+    private final NodeSegmentAccess segments;
+    private final CatalogEntries entries;
+    private final PartitionSegments partitions;
     private final Environment environment;
     private final Set<Long> runningDeletions = ConcurrentHashMap.newKeySet();
-    private final Semaphore additionalCalls = new Semaphore(MAX_ADDITIONAL_CALLS);
-    private volatile long knownSegmentId = UNKNOWN_ID;
 
-    public TopicCatalog(ClusterSegments segments, Environment environment) {
+    public TopicCatalog(NodeSegmentAccess segments, Environment environment) {
         this.segments = segments;
+        this.entries = new CatalogEntries(segments);
+        this.partitions = new PartitionSegments(segments, entries, environment.scheduler());
         this.environment = environment;
     }
 
@@ -66,92 +56,93 @@ public final class TopicCatalog {
 
     /** Returns the latest topic of that name, even if it is deleted. */
     public Optional<Topic> findEntry(String name, Deadline deadline) {
-        return readEntry(name, deadline).filter(entry -> entry.name().equals(name));
+        return entries.readEntry(name, deadline).filter(entry -> entry.name().equals(name));
     }
 
     /** Passes every topic to {@code action}. The listing is not a snapshot. */
     public void forEachTopic(Deadline deadline, Consumer<Topic> action) {
-        long lastIndex = Long.MAX_VALUE;
-        while (true) {
-            List<Topic> page = scanEntries(Long.MIN_VALUE, lastIndex, Limits.MAX_ATTRIBUTE_PAGE_SIZE, deadline);
-            page.stream().filter(this::checkActive).forEach(action);
-            if (page.size() < Limits.MAX_ATTRIBUTE_PAGE_SIZE) {
-                return;
-            }
-            lastIndex = hashName(page.getLast().name()) - 1;
-        }
+        entries.scanEntries(deadline).filter(this::checkActive).forEach(action);
     }
 
-    /** A crash of this node can leave empty segments that no topic lists. */
     public Topic createTopic(String name, int partitionCount, TopicConfig config, Deadline deadline) {
-        Optional<Topic> previous = readEntry(name, deadline);
-        if (previous.isPresent() && previous.get().state() == Topic.State.DELETING) {
-            previous = Optional.of(finishDeletion(previous.get(), deadline));
-        }
-        if (previous.filter(Topic::isActive).isPresent()) {
-            throw newTopicExists(name);
-        }
-        if (findSegmentId(deadline).isEmpty()) {
-            segments.createSegment(SEGMENT_NAME, RetentionLimits.getDefaultInstance(), deadline);
-        }
-        var topic = new Topic(
-                name,
-                environment.random().nextLong(),
-                Topic.State.ACTIVE,
-                partitionCount,
-                config,
-                /* configVersion= */ 0,
-                findSegmentId(deadline).orElseThrow());
-        try {
-            forEachSegment(topic, 0, segment -> segments.createSegment(segment, config.toRetention(), deadline));
-        } catch (RuntimeException failure) {
-            startCleanup(topic, cleanupDeadline -> deleteSegments(topic, cleanupDeadline));
-            throw failure;
-        }
-        if (!replaceEntry(previous, topic, deadline)
-                && readEntry(name, deadline)
-                        .filter(entry -> entry.serial() == topic.serial())
-                        .isEmpty()) {
-            deleteSegments(topic, deadline);
-            throw newTopicExists(name);
-        }
-        return topic;
-    }
-
-    /** Changes nothing if a partition is held. A hold that is set meanwhile keeps the topic in the state {@code DELETING}. */
-    public void deleteTopic(String name, Deadline deadline) {
-        Topic topic = requireTopic(name, deadline);
-        segments.checkNotHeld(
-                IntStream.range(0, topic.partitionCount())
-                        .mapToObj(topic::getSegmentName)
-                        .toList(),
-                deadline);
-        while (!replaceEntry(Optional.of(topic), topic.withState(Topic.State.DELETING), deadline)) {
-            Topic current = readEntry(name, deadline).orElseThrow();
-            if (current.serial() != topic.serial() || current.state() == Topic.State.DELETED) {
-                return;
+        Optional<Topic> previous = entries.readEntry(name, deadline);
+        while (previous.filter(Topic::isActive).isEmpty()) {
+            if (previous.isPresent() && previous.get().state() == Topic.State.DELETING) {
+                finishDeletion(previous.get(), deadline);
+                previous = entries.readEntry(name, deadline);
+                continue;
             }
-            topic = current;
+            var topic = new Topic(
+                    name,
+                    environment.random().nextLong(),
+                    Topic.State.ACTIVE,
+                    partitionCount,
+                    config,
+                    /* configVersion= */ 0,
+                    findOrCreateCatalog(deadline));
+            previous = entries.replaceEntry(previous, topic, deadline)
+                    ? Optional.of(topic)
+                    : entries.readEntry(name, deadline);
+            if (previous.filter(entry -> entry.serial() == topic.serial()).isPresent()) {
+                partitions.reconcileSegments(topic, topic.listPartitionIndexes(), Change.ADDED_PARTITIONS, deadline);
+                return topic;
+            }
         }
-        finishDeletion(topic.withState(Topic.State.DELETING), deadline);
+        throw newTopicExists(name);
     }
 
-    public void addPartitions(Topic topic, int partitionCount, Deadline deadline) {
-        Topic extended = topic.withPartitionCount(partitionCount);
-        forEachSegment(
+    /** Changes nothing if a partition is held or suspended. If one becomes so meanwhile, the deleted topic stays {@code DELETING}. */
+    public void deleteTopic(String name, Deadline deadline, Runnable checkRequest) {
+        Topic original = requireTopic(name, deadline);
+        partitions.checkDeletable(original, deadline);
+        Topic topic = original;
+        while (original.isContinuedBy(topic)) {
+            checkRequest.run();
+            Topic deleting = topic.withState(Topic.State.DELETING);
+            topic = entries.replaceEntry(Optional.of(topic), deleting, deadline)
+                    ? deleting
+                    : entries.readEntry(name, deadline).orElseThrow(() -> newUnknownTopic(name));
+        }
+        if (topic.state() != Topic.State.DELETING) {
+            return;
+        }
+        try {
+            finishDeletion(topic, deadline);
+        } catch (RequestException refusal) {
+            if (refusal.getReason() != ErrorReason.SEGMENT_HELD
+                    && refusal.getReason() != ErrorReason.SEGMENT_SUSPENDED) {
+                throw refusal;
+            }
+            LOG.warn("The Kafka topic '{}' is deleted, but some segments remain: {}", name, refusal.getMessage());
+        }
+    }
+
+    public void addPartitions(Topic topic, int partitionCount, Deadline deadline, Runnable checkRequest) {
+        Topic extended = updateTopic(
+                topic,
+                entry -> entry.withPartitionCount(Math.max(partitionCount, entry.partitionCount())),
+                deadline,
+                checkRequest);
+        partitions.reconcileSegments(
                 extended,
-                topic.partitionCount(),
-                segment -> segments.createSegment(segment, topic.config().toRetention(), deadline));
-        Topic current = updateTopic(
-                topic, entry -> entry.withPartitionCount(Math.max(partitionCount, entry.partitionCount())), deadline);
-        // The segments may also remain from a failed call, with the retention of that time.
-        applyRetention(current, topic.partitionCount(), deadline);
+                extended.listPartitionIndexes().subList(topic.partitionCount(), partitionCount),
+                Change.ADDED_PARTITIONS,
+                deadline);
     }
 
-    /** After a failure, partitions can keep their earlier retention until the call is repeated. */
-    public void changeConfig(Topic topic, UnaryOperator<TopicConfig> change, Deadline deadline) {
-        applyRetention(
-                updateTopic(topic, entry -> entry.withConfig(change.apply(entry.config())), deadline), 0, deadline);
+    public void changeConfig(Topic topic, UnaryOperator<TopicConfig> change, Deadline deadline, Runnable checkRequest) {
+        Topic changed =
+                updateTopic(topic, entry -> entry.withConfig(change.apply(entry.config())), deadline, checkRequest);
+        partitions.reconcileSegments(changed, changed.listPartitionIndexes(), Change.CHANGED_RETENTION, deadline);
+    }
+
+    /** Creates the missing segments of the partitions {@code indexes}, and corrects their limits. */
+    void reconcilePartitions(Topic topic, List<Integer> indexes, Deadline deadline) {
+        partitions.reconcileSegments(topic, indexes, Change.NONE, deadline);
+    }
+
+    CatalogEntries getEntries() {
+        return entries;
     }
 
     public Topic requireTopic(String name, Deadline deadline) {
@@ -166,144 +157,54 @@ public final class TopicCatalog {
         return new TopicExistsException("topic '" + name + "' already exists");
     }
 
-    private Topic updateTopic(Topic topic, UnaryOperator<Topic> change, Deadline deadline) {
+    private Topic updateTopic(Topic topic, UnaryOperator<Topic> change, Deadline deadline, Runnable checkRequest) {
         Topic current = topic;
-        while (!replaceEntry(Optional.of(current), change.apply(current), deadline)) {
-            current = rereadTopic(current, deadline);
-        }
-        return change.apply(current);
-    }
-
-    /** Repeats until the catalog is unchanged afterwards, so that the last of several concurrent calls leaves the latest limits. */
-    private void applyRetention(Topic topic, int firstPartitionIndex, Deadline deadline) {
-        RetentionLimits retention = topic.config().toRetention();
-        forEachSegment(topic, firstPartitionIndex, segment -> segments.setRetention(segment, retention, deadline));
-        Topic current = rereadTopic(topic, deadline);
-        if (!current.config().toRetention().equals(retention)) {
-            applyRetention(current, 0, deadline);
+        while (true) {
+            checkRequest.run();
+            Topic changed = change.apply(current);
+            if (entries.replaceEntry(Optional.of(current), changed, deadline)) {
+                return changed;
+            }
+            current = findTopic(topic.name(), deadline)
+                    .filter(topic::isContinuedBy)
+                    .orElseThrow(() -> newUnknownTopic(topic.name()));
         }
     }
 
-    private Topic rereadTopic(Topic topic, Deadline deadline) {
-        return findTopic(topic.name(), deadline)
-                .filter(current -> current.serial() == topic.serial())
-                .orElseThrow(() -> newUnknownTopic(topic.name()));
-    }
-
-    /** Returns the entry that replaces {@code topic}. */
-    @CanIgnoreReturnValue
-    private Topic finishDeletion(Topic topic, Deadline deadline) {
-        deleteSegments(topic, deadline);
-        Topic tombstone = topic.withState(Topic.State.DELETED);
-        var _ = replaceEntry(Optional.of(topic), tombstone, deadline);
-        return tombstone;
+    private void finishDeletion(Topic deleting, Deadline deadline) {
+        if (partitions.deleteSegments(deleting, deadline)) {
+            var _ = entries.replaceEntry(Optional.of(deleting), deleting.withState(Topic.State.DELETED), deadline);
+        }
     }
 
     /** Returns whether {@code entry} is active. Resumes its deletion in the background, since the node that began it may have failed. */
     private boolean checkActive(Topic entry) {
-        if (entry.state() == Topic.State.DELETING) {
-            startCleanup(entry, deadline -> finishDeletion(entry, deadline));
+        if (entry.state() == Topic.State.DELETING && runningDeletions.add(entry.serial())) {
+            Deadline deadline = Deadline.after(CLEANUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            Futures.addListener(
+                    environment.scheduler().forkAction("kafka-cleanup", () -> finishDeletion(entry, deadline)),
+                    () -> runningDeletions.remove(entry.serial()));
         }
         return entry.isActive();
     }
 
-    private void startCleanup(Topic topic, Consumer<Deadline> cleanup) {
-        if (runningDeletions.add(topic.serial())) {
-            Deadline deadline = Deadline.after(CLEANUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-            Futures.addListener(
-                    environment.scheduler().forkAction("kafka-cleanup", () -> cleanup.accept(deadline)),
-                    () -> runningDeletions.remove(topic.serial()));
+    /** Returns the id of the catalog's segment. An empty catalog must not replace a lost one, whose topics it would hide. */
+    private long findOrCreateCatalog(Deadline deadline) {
+        OptionalLong segmentId = entries.findSegmentId(deadline);
+        while (segmentId.isEmpty()) {
+            Optional<String> partition = segments.findWrittenPartition(deadline);
+            segments.readNameVersion(KafkaSegments.CATALOG_NAME, deadline).ifPresent(version -> {
+                if (partition.isPresent()) {
+                    throw new PolicyViolationException(
+                            ("the partition %1$s exists, but the list of topics does not; restore the segment %2$s from a backup,"
+                                            + " or start without topics with 'epochstore segment create %2$s'")
+                                    .formatted(partition.get(), KafkaSegments.CATALOG_NAME));
+                }
+                var _ = segments.createSegment(
+                        KafkaSegments.CATALOG_NAME, RetentionLimits.getDefaultInstance(), version, deadline);
+            });
+            segmentId = entries.findSegmentId(deadline);
         }
-    }
-
-    private void deleteSegments(Topic topic, Deadline deadline) {
-        forEachSegment(topic, 0, segment -> segments.deleteSegment(segment, deadline));
-    }
-
-    private void forEachSegment(Topic topic, int firstPartitionIndex, Consumer<String> action) {
-        List<Integer> indexes = IntStream.range(firstPartitionIndex, topic.partitionCount())
-                .boxed()
-                .toList();
-        // Each page takes the permits that are free then, so a change that began with none does not stay serial.
-        for (int startIndex = 0; startIndex < indexes.size(); ) {
-            int permitCount = 0;
-            while (startIndex + permitCount + 1 < indexes.size() && additionalCalls.tryAcquire()) {
-                permitCount++;
-            }
-            List<Integer> page = indexes.subList(startIndex, startIndex + permitCount + 1);
-            try {
-                Parallel.forEach(
-                        environment.scheduler(),
-                        "kafka-segment",
-                        page.size(),
-                        page,
-                        index -> action.accept(topic.getSegmentName(index)));
-            } finally {
-                additionalCalls.release(permitCount);
-            }
-            startIndex += page.size();
-        }
-    }
-
-    /** Returns the entry at the hash of {@code name}, in any state. */
-    private Optional<Topic> readEntry(String name, Deadline deadline) {
-        return scanEntries(hashName(name), hashName(name), 1, deadline).stream().findFirst();
-    }
-
-    private List<Topic> scanEntries(long firstIndex, long lastIndex, int limit, Deadline deadline) {
-        OptionalLong segmentId = findSegmentId(deadline);
-        if (segmentId.isEmpty()) {
-            return List.of();
-        }
-        ScanAttributesRequest request = ScanAttributesRequest.newBuilder()
-                .setSegmentId(segmentId.getAsLong())
-                .setInterval(AttributeInterval.newBuilder()
-                        .setNamespaceId(NAMESPACE)
-                        .setFirstIndex(firstIndex)
-                        .setLastIndex(lastIndex))
-                .setLimit(limit)
-                .build();
-        try {
-            return segments.scanAttributes(SEGMENT_NAME, request, deadline).stream()
-                    .map(entry -> Topic.decode(entry.getValue(), request.getSegmentId()))
-                    .toList();
-        } catch (RequestException refusal) {
-            // A restore or a repair changes the id.
-            knownSegmentId = UNKNOWN_ID;
-            throw refusal;
-        }
-    }
-
-    private boolean replaceEntry(Optional<Topic> expected, Topic replacement, Deadline deadline) {
-        long index = hashName(replacement.name());
-        AttributeCondition.Builder condition =
-                AttributeCondition.newBuilder().setNamespaceId(NAMESPACE).setIndex(index);
-        expected.ifPresent(entry -> condition.setExpectedValue(entry.encode()));
-        UpdateAttributesRequest request = UpdateAttributesRequest.newBuilder()
-                .setSegmentId(replacement.catalogSegmentId())
-                .setChanges(AttributeChanges.newBuilder()
-                        .addConditions(condition)
-                        .addPuts(AttributePut.newBuilder()
-                                .setNamespaceId(NAMESPACE)
-                                .setIndex(index)
-                                .setValue(replacement.encode())))
-                .build();
-        return segments.updateAttributes(SEGMENT_NAME, request, deadline);
-    }
-
-    /** The segment exists from the first creation of a topic on. */
-    private OptionalLong findSegmentId(Deadline deadline) {
-        long segmentId = knownSegmentId;
-        if (segmentId != UNKNOWN_ID) {
-            return OptionalLong.of(segmentId);
-        }
-        OptionalLong found = segments.findSegmentId(SEGMENT_NAME, deadline);
-        knownSegmentId = found.orElse(UNKNOWN_ID);
-        return found;
-    }
-
-    /** A name whose hash belongs to an active topic cannot be created. The result is above {@link Long#MIN_VALUE}. */
-    public static long hashName(String name) {
-        return Hashing.sha256().hashString(name, UTF_8).asLong() | 1;
+        return segmentId.getAsLong();
     }
 }

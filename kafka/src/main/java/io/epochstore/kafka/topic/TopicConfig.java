@@ -11,6 +11,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.primitives.Longs;
 import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.protocol.v1.RetentionLimits;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -106,6 +107,19 @@ public record TopicConfig(ImmutableSortedMap<String, String> overrides) {
                         .setMaxSizeBytes(getLimit(RETENTION_BYTES))
                         .build()
                 : RetentionLimits.getDefaultInstance();
+    }
+
+    RetentionPolicy toPolicy() {
+        RetentionLimits limits = toRetention();
+        return new RetentionPolicy(limits.getMaxAgeMillis(), limits.getMaxSizeBytes());
+    }
+
+    boolean hasLimits() {
+        return !toPolicy().equals(RetentionPolicy.KEEP_ALL);
+    }
+
+    TopicConfig withoutLimits() {
+        return withSetting(RETENTION_MILLIS, null).withSetting(RETENTION_BYTES, null);
     }
 
     /** Kafka has -1 for no limit, and a segment 0. */

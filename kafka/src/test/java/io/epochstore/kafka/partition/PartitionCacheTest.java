@@ -39,6 +39,7 @@ class PartitionCacheTest {
                 var _ = cache.putPartition(new Partition(
                         UNUSED_CONTAINER,
                         prefix + index,
+                        new ListedPartition(),
                         environment,
                         CacheBuilder.newBuilder().build(),
                         loads));

@@ -241,6 +241,7 @@ class PartitionReaderTest {
             return new Partition(
                     observed,
                     SEGMENT_NAME,
+                    new ListedPartition(),
                     environment,
                     CacheBuilder.newBuilder().build(),
                     new LoadLimiter(loadBudget, 0, scheduler));

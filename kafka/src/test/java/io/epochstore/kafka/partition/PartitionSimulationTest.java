@@ -157,7 +157,12 @@ class PartitionSimulationTest {
             var run = new Run(simulation, environment);
             run.createSegment();
             run.partitions.add(new Partition(
-                    run.containers.getLast(), Run.SEGMENT_NAME, environment, run.idleProducers, run.loads));
+                    run.containers.getLast(),
+                    Run.SEGMENT_NAME,
+                    new ListedPartition(),
+                    environment,
+                    run.idleProducers,
+                    run.loads));
             scenario.accept(run);
         });
     }
@@ -250,7 +255,8 @@ class PartitionSimulationTest {
 
         void takeOverWithoutRefusals() {
             takeOver();
-            partitions.add(new Partition(containers.getLast(), SEGMENT_NAME, environment, idleProducers, loads));
+            partitions.add(new Partition(
+                    containers.getLast(), SEGMENT_NAME, new ListedPartition(), environment, idleProducers, loads));
         }
 
         /** As after an eviction from the node's cache, the earlier instance keeps its requests. */
@@ -263,7 +269,8 @@ class PartitionSimulationTest {
                 }
                 return method.invoke(container, arguments);
             });
-            partitions.add(new Partition(overloaded, SEGMENT_NAME, environment, idleProducers, loads));
+            partitions.add(
+                    new Partition(overloaded, SEGMENT_NAME, new ListedPartition(), environment, idleProducers, loads));
         }
 
         /** Resends all unacknowledged batches after any failure. A refusal of the oldest would be fatal for a real client. */

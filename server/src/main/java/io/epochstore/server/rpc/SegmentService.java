@@ -205,7 +205,9 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
         router.serveUnaryCall(
                 call,
                 getContainerOfSegment(request.getSegmentId()),
-                container -> container.deleteSegment(request.getSegmentId()),
+                container -> container.deleteSegment(
+                        request.getSegmentId(),
+                        Calls.toOptional(request.hasExpectedRetentionVersion(), request.getExpectedRetentionVersion())),
                 segment -> DeleteSegmentResponse.newBuilder()
                         .setSegment(toDescription(segment))
                         .build(),

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentRule;
 import java.util.Comparator;
@@ -59,6 +60,14 @@ public final class RuleSet {
     }
 
     public Optional<SegmentRule.Hold> findHold(String segmentName) {
+        if (KafkaSegments.hasCutTopicName(segmentName)) {
+            // The index finds only the prefixes that the name starts with.
+            return getRulesById().values().stream()
+                    .filter(rule ->
+                            rule instanceof SegmentRule.Hold && rule.key().selects(segmentName))
+                    .map(SegmentRule.Hold.class::cast)
+                    .findFirst();
+        }
         return findLongestMatch(segmentName, SegmentRule.Hold.class);
     }
 

@@ -4,6 +4,8 @@ import static io.epochstore.core.format.metadata.RetentionRow.IMMEDIATELY;
 import static io.epochstore.core.format.metadata.RetentionRow.NEVER;
 
 import com.google.common.collect.Lists;
+import io.epochstore.core.api.KafkaSegments;
+import io.epochstore.core.api.PartitionGuard;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.metadata.Counter;
@@ -22,12 +24,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -49,6 +55,7 @@ public final class RetentionEnforcer {
     private final ExpiryClock clock;
     private final MaintenanceLoop loop;
     private final TruncationGate gate;
+    private final PartitionGuard.RetentionFilter partitionFilter;
     private final EmptySegmentSweep emptySegments;
     private final GraceSweep gracePeriods;
 
@@ -65,11 +72,17 @@ public final class RetentionEnforcer {
     /** A lower bound on all other due times, so that only an epoch's first scan crosses the tombstones below it. */
     private long headTimeMillis = IMMEDIATELY + 1;
 
-    public RetentionEnforcer(MaintenanceContext context, GcSettings settings, ExpiryClock clock, TruncationGate gate) {
+    public RetentionEnforcer(
+            MaintenanceContext context,
+            GcSettings settings,
+            ExpiryClock clock,
+            TruncationGate gate,
+            PartitionGuard.RetentionFilter partitionFilter) {
         this.context = context;
         this.settings = settings;
         this.clock = clock;
         this.gate = gate;
+        this.partitionFilter = partitionFilter;
         this.gracePeriods = new GraceSweep(context, clock, settings.batchSize());
         this.emptySegments = new EmptySegmentSweep(context, settings.batchSize());
         this.loop = new MaintenanceLoop("retention", context);
@@ -104,7 +117,12 @@ public final class RetentionEnforcer {
         List<Evaluation> evaluations = readRows(rows ->
                 context.lookUpInParallel("retention-lookup", entries, entry -> evaluateEntry(rows, entry, timeMillis)));
         RuleSet rules = loadRules();
-        runRemovals(planTruncations(evaluations, rules));
+        Map<Boolean, List<Evaluation>> dueByIsPartition = evaluations.stream()
+                .filter(evaluation -> isTruncationDue(evaluation, rules))
+                .collect(Collectors.partitioningBy(evaluation -> KafkaSegments.isPartition(
+                        evaluation.segment().orElseThrow().name())));
+        runTruncations(dueByIsPartition.getOrDefault(false, List.of()));
+        runTruncations(selectPermitted(dueByIsPartition.getOrDefault(true, List.of())));
         runRemovals(emptySegments.planDeletions(rules));
         runRemovals(gracePeriods.planEnds(rules, timeMillis));
 
@@ -210,17 +228,35 @@ public final class RetentionEnforcer {
     }
 
     /** A held segment stays due, so the first pass after its release truncates it. */
-    private List<Supplier<CompletableFuture<Void>>> planTruncations(List<Evaluation> evaluations, RuleSet rules) {
-        List<Supplier<CompletableFuture<Void>>> truncations = new ArrayList<>();
-        for (Evaluation evaluation : evaluations) {
-            long offset = evaluation.truncationOffset();
-            evaluation
-                    .segment()
-                    .filter(segment -> offset > segment.startOffset() && !rules.isHeld(segment.name()))
-                    .ifPresent(segment -> truncations.add(() ->
-                            context.host().truncateForRetention(segment.segmentId(), offset, segment.retention())));
+    private static boolean isTruncationDue(Evaluation evaluation, RuleSet rules) {
+        return evaluation
+                .segment()
+                .filter(segment ->
+                        evaluation.truncationOffset() > segment.startOffset() && !rules.isHeld(segment.name()))
+                .isPresent();
+    }
+
+    /** A partition that the filter omits stays due too. */
+    private List<Evaluation> selectPermitted(List<Evaluation> partitions) {
+        if (partitions.isEmpty()) {
+            return partitions;
         }
-        return truncations;
+        Map<String, RetentionPolicy> policies = new TreeMap<>();
+        partitions.forEach(evaluation ->
+                evaluation.segment().ifPresent(segment -> policies.put(segment.name(), segment.retention())));
+        Set<String> names = context.getScheduler().await(partitionFilter.selectPermitted(policies));
+        return partitions.stream()
+                .filter(evaluation ->
+                        names.contains(evaluation.segment().orElseThrow().name()))
+                .toList();
+    }
+
+    private void runTruncations(List<Evaluation> evaluations) {
+        runRemovals(Lists.transform(evaluations, evaluation -> {
+            SegmentRow segment = evaluation.segment().orElseThrow();
+            return () -> context.host()
+                    .truncateForRetention(segment.segmentId(), evaluation.truncationOffset(), segment.retention());
+        }));
     }
 
     private void runRemovals(List<Supplier<CompletableFuture<Void>>> removals) {

@@ -5,6 +5,7 @@ import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.format.metadata.ImportState;
@@ -109,6 +110,21 @@ public final class Rejections {
     public static void checkImportToken(SegmentState segment, long creationToken) {
         if (creationToken != segment.getCreationToken()) {
             checkNotImporting(segment);
+        }
+    }
+
+    /** Returns whether {@code segment} is a Kafka partition whose batches and attributes a caller with {@code scope} must not change. */
+    public static boolean isProtectedPartition(SegmentState segment, NameScope scope) {
+        return !scope.writesPartitions()
+                && segment.getImportState() == ImportState.NONE
+                && KafkaSegments.isPartition(segment.getName());
+    }
+
+    public static void checkNotProtectedPartition(SegmentState segment, NameScope scope) {
+        if (isProtectedPartition(segment, scope)) {
+            throw newInvalidArgument(
+                    "segment '%s' is a partition of a Kafka topic, which a native append, seal or attribute update would damage; use a Kafka client"
+                            .formatted(segment.getName()));
         }
     }
 

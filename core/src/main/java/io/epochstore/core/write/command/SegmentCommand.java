@@ -1,6 +1,9 @@
 package io.epochstore.core.write.command;
 
 import com.google.common.collect.Iterables;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.Removal;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
@@ -65,8 +68,11 @@ public final class SegmentCommand extends Command<SegmentInfo> {
                 });
     }
 
-    public static SegmentCommand forSeal(long segmentId) {
-        return forChange(segmentId, refuseDuringImport((segment, _) -> planSeal(segment)));
+    public static SegmentCommand forSeal(long segmentId, NameScope scope) {
+        return forChange(segmentId, refuseDuringImport((segment, _) -> {
+            Rejections.checkNotProtectedPartition(segment, scope);
+            return planSeal(segment);
+        }));
     }
 
     /** Continues the import of a segment that the caller's token has created, unless it has ended. */
@@ -93,12 +99,21 @@ public final class SegmentCommand extends Command<SegmentInfo> {
         });
     }
 
-    public static SegmentCommand forTruncate(long segmentId, long offset, Duration grace) {
-        return forRemoval(
-                segmentId,
-                ANY_EPOCH,
-                refuseDuringImport((segment, _) ->
-                        addGrace(planTruncate(segment, offset), segment, Removal.Cause.TRUNCATION, offset, grace)));
+    /** An {@code offset} that may be within a batch of a Kafka partition gets an {@code INVALID_ARGUMENT} that states it. */
+    public static SegmentCommand forTruncate(long segmentId, long offset, NameScope scope, Duration grace) {
+        return forRemoval(segmentId, ANY_EPOCH, refuseDuringImport((segment, _) -> {
+            List<LogOperation> truncation = planTruncate(segment, offset);
+            if (!truncation.isEmpty()
+                    && offset < segment.getLength()
+                    && Rejections.isProtectedPartition(segment, scope)) {
+                throw new ContainerException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "segment '%s' is a partition of a Kafka topic, and no batch starts at offset %d; truncate it at a time or at its length"
+                                .formatted(segment.getName(), offset),
+                        offset);
+            }
+            return addGrace(truncation, segment, Removal.Cause.TRUNCATION, offset, grace);
+        }));
     }
 
     /**
@@ -136,12 +151,12 @@ public final class SegmentCommand extends Command<SegmentInfo> {
                         segment, retention, expectedVersion.orElse(segment.getRetentionVersion()), grace)));
     }
 
-    public static SegmentCommand forDelete(long segmentId, Duration grace) {
+    public static SegmentCommand forDelete(long segmentId, OptionalLong expectedRetentionVersion, Duration grace) {
         return forRemoval(
                 segmentId,
                 ANY_EPOCH,
                 (segment, _) -> addGrace(
-                        planDelete(segment),
+                        planDelete(segment, expectedRetentionVersion),
                         segment,
                         Removal.Cause.DELETION,
                         GracePeriods.getDeletionEndOffset(segment.getLength()),
@@ -161,6 +176,17 @@ public final class SegmentCommand extends Command<SegmentInfo> {
 
     private static List<LogOperation> planSeal(SegmentState segment) {
         return segment.isSealed() ? List.of() : List.of(new LogOperation.SealSegment(segment.getId()));
+    }
+
+    private static List<LogOperation> planDelete(SegmentState segment, OptionalLong expectedRetentionVersion) {
+        long version = segment.getRetentionVersion();
+        if (expectedRetentionVersion.orElse(version) != version) {
+            throw Rejections.newVersionMismatch(
+                    "the retention policy of segment " + segment.getId(),
+                    expectedRetentionVersion.getAsLong(),
+                    version);
+        }
+        return planDelete(segment);
     }
 
     private static List<LogOperation> planDelete(SegmentState segment) {

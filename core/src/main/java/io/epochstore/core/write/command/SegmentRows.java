@@ -1,6 +1,7 @@
 package io.epochstore.core.write.command;
 
 import io.epochstore.core.api.AppendColumns;
+import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.format.metadata.ImportState;
 import io.epochstore.core.format.metadata.RowCodec;
@@ -16,11 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class SegmentRows extends RowTable<Long, SegmentState> {
     private static final int LENGTH = 0;
 
-    /** {@link #NOT_OPEN}, {@link #IMPORTING}, or else the id of the latest scope that contained the name, so that further appends decode nothing. */
+    /** {@link #NOT_OPEN}, {@link #IMPORTING}, {@link #PARTITION}, or else the id of the latest scope that contained the name, so that further appends decode nothing. */
     private static final int ACCESS = 1;
 
     private static final long NOT_OPEN = 0;
     private static final long IMPORTING = -1;
+    private static final long PARTITION = -2;
     private static final long UNRESTRICTED_SCOPE_ID = 1;
     private static final int MAX_SCOPE_COUNT = 256;
 
@@ -51,6 +53,9 @@ final class SegmentRows extends RowTable<Long, SegmentState> {
     @SuppressWarnings("ReferenceEquality") // Identity is only a shortcut for the comparison of names.
     int requireRow(long segmentId, long writerIdLow, NameScope scope) {
         int row = findSegment(segmentId);
+        if (scope == NameScope.KAFKA && exists(row) && getValue(row, ACCESS) == PARTITION) {
+            return row;
+        }
         if (!exists(row)
                 || getValue(row, ACCESS) < UNRESTRICTED_SCOPE_ID
                 || (scope != NameScope.ALL && getValue(row, ACCESS) != getScopeId(scope))) {
@@ -63,6 +68,13 @@ final class SegmentRows extends RowTable<Long, SegmentState> {
             }
         }
         return row;
+    }
+
+    /** Throws if a caller with {@code scope} must not append to the segment of {@code row}, which {@link #requireRow} has returned. */
+    void checkWritable(int row, long segmentId, NameScope scope) {
+        if (getValue(row, ACCESS) == PARTITION && !scope.writesPartitions()) {
+            Rejections.checkNotProtectedPartition(requireSegment(segmentId), scope);
+        }
     }
 
     private long getScopeId(NameScope scope) {
@@ -121,7 +133,9 @@ final class SegmentRows extends RowTable<Long, SegmentState> {
     Object encodeValue(int row, SegmentState segment) {
         setLength(row, segment.getLength());
         boolean isOpen = !segment.isSealed() && !segment.isDeleted() && !segment.isSuspended();
-        long openAccess = segment.getImportState() == ImportState.EXCLUSIVE ? IMPORTING : UNRESTRICTED_SCOPE_ID;
+        long openAccess = segment.getImportState() == ImportState.EXCLUSIVE
+                ? IMPORTING
+                : KafkaSegments.isPartition(segment.getName()) ? PARTITION : UNRESTRICTED_SCOPE_ID;
         setValue(row, ACCESS, isOpen ? openAccess : NOT_OPEN);
         return RowCodec.encodeSegment(segment.toRow()).getValue();
     }

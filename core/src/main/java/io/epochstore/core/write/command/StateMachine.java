@@ -147,7 +147,8 @@ final class StateMachine {
     /** Succeeds on a sealed segment too, so that a restarted client can learn which of its appends were applied. */
     OpenedWriter openWriter(WriterOpening opening, long openToken, NameScope scope, long commandSerial) {
         WriterKey key = opening.key();
-        rows.segments.requireRow(key.segmentId(), key.writerIdLow(), scope);
+        int segment = rows.segments.requireRow(key.segmentId(), key.writerIdLow(), scope);
+        rows.segments.checkWritable(segment, key.segmentId(), scope);
         int writer = writers.findOrInsertRow(key);
         long generation = writers.exists(writer) ? writers.getGeneration(writer) : 0;
         if (openToken != 0 && openToken == writers.getOpenToken(writer)) {
@@ -210,6 +211,7 @@ final class StateMachine {
             throw newRejection(
                     ErrorCode.SEQUENCE_GAP, appends, index, "the last applied sequence is " + lastSequence, 0);
         }
+        rows.segments.checkWritable(segment, appends.getSegmentId(index), scope);
         long offset = rows.segments.getLength(segment);
         if (!rows.segments.isOpen(segment)) {
             throw newRejection(

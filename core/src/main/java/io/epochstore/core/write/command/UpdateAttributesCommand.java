@@ -40,6 +40,7 @@ public final class UpdateAttributesCommand extends Command<SegmentInfo> {
         segment.checkAccess(getScope());
         Rejections.checkNotSuspended(segment);
         Rejections.checkNotImporting(segment);
+        Rejections.checkNotProtectedPartition(segment, getScope());
         AttributeMachine attributes = machine.getAttributes();
         attributes.applyOperations(attributes.planOperations(segmentId, metadata, 0), serial);
         return segment.toInfo();

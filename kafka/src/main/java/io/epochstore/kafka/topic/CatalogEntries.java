@@ -1,0 +1,153 @@
+package io.epochstore.kafka.topic;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.epochstore.core.api.KafkaSegments;
+import io.epochstore.core.api.Limits;
+import io.epochstore.protocol.v1.AttributeChanges;
+import io.epochstore.protocol.v1.AttributeCondition;
+import io.epochstore.protocol.v1.AttributeInterval;
+import io.epochstore.protocol.v1.AttributePut;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.ScanAttributesRequest;
+import io.epochstore.protocol.v1.UpdateAttributesRequest;
+import io.epochstore.server.host.RequestException;
+import io.grpc.Deadline;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.apache.kafka.common.errors.KafkaStorageException;
+
+/** Reads and replaces the entries of the catalog, which are the attributes of one segment. Methods block. Thread-safe. */
+final class CatalogEntries {
+    /** Has the latest topic of each name, at the hash of that name. */
+    private static final long LATEST_NAMESPACE = 1;
+
+    /** Has the deleted topics whose names other topics have taken, at their serials. */
+    private static final long REPLACED_NAMESPACE = 2;
+
+    private static final long UNKNOWN_ID = -1;
+
+    private final SegmentAccess segments;
+    private volatile long knownSegmentId = UNKNOWN_ID;
+
+    CatalogEntries(SegmentAccess segments) {
+        this.segments = segments;
+    }
+
+    /** Returns the entry at the hash of {@code name}, in any state. */
+    Optional<Topic> readEntry(String name, Deadline deadline) {
+        return readAtIndex(LATEST_NAMESPACE, hashName(name), deadline);
+    }
+
+    /** Returns the entry, in any state, of the topic whose segments have {@code prefix}. */
+    Optional<Topic> findBySegmentPrefix(SegmentPrefix prefix, Deadline deadline) {
+        Stream<Topic> candidates =
+                prefix.hasWholeName() ? readEntry(prefix.topicName(), deadline).stream() : scanEntries(deadline);
+        return candidates
+                .filter(prefix::belongsTo)
+                .findFirst()
+                .or(() -> readAtIndex(REPLACED_NAMESPACE, prefix.serial(), deadline)
+                        .filter(prefix::belongsTo));
+    }
+
+    /** Returns the latest entry of each name. The stream reads its pages lazily, and is not a snapshot. */
+    Stream<Topic> scanEntries(Deadline deadline) {
+        return Stream.iterate(
+                        readLatestPage(Long.MAX_VALUE, deadline),
+                        page -> !page.isEmpty(),
+                        page -> page.size() < Limits.MAX_ATTRIBUTE_PAGE_SIZE
+                                ? List.of()
+                                : readLatestPage(hashName(page.getLast().name()) - 1, deadline))
+                .flatMap(List::stream);
+    }
+
+    /** Returns false if the entry is not {@code expected}, which may be the effect of an earlier attempt of this call. */
+    boolean replaceEntry(Optional<Topic> expected, Topic replacement, Deadline deadline) {
+        long index = hashName(replacement.name());
+        AttributeCondition.Builder condition =
+                AttributeCondition.newBuilder().setNamespaceId(LATEST_NAMESPACE).setIndex(index);
+        expected.ifPresent(entry -> condition.setExpectedValue(entry.encode()));
+        AttributeChanges.Builder changes = AttributeChanges.newBuilder()
+                .addConditions(condition)
+                .addPuts(createPut(LATEST_NAMESPACE, index, replacement));
+        expected.filter(entry -> entry.serial() != replacement.serial())
+                .ifPresent(entry -> changes.addPuts(createPut(REPLACED_NAMESPACE, entry.serial(), entry)));
+        UpdateAttributesRequest request = UpdateAttributesRequest.newBuilder()
+                .setSegmentId(replacement.catalogSegmentId())
+                .setChanges(changes)
+                .build();
+        return segments.updateAttributes(KafkaSegments.CATALOG_NAME, request, deadline);
+    }
+
+    /** Returns empty before the first creation of a topic. Throws if the segment was deleted and can be recovered. */
+    OptionalLong findSegmentId(Deadline deadline) {
+        long segmentId = knownSegmentId;
+        if (segmentId != UNKNOWN_ID) {
+            return OptionalLong.of(segmentId);
+        }
+        var found = segments.findSegment(KafkaSegments.CATALOG_NAME, deadline);
+        if (found.isPresent()) {
+            knownSegmentId = found.get().getSegmentId();
+            return OptionalLong.of(found.get().getSegmentId());
+        }
+        if (segments.isRecoverable(KafkaSegments.CATALOG_NAME, deadline)) {
+            throw new KafkaStorageException("the list of topics was deleted; run 'epochstore segment recover %s'"
+                    .formatted(KafkaSegments.CATALOG_NAME));
+        }
+        return OptionalLong.empty();
+    }
+
+    boolean isSegmentKnown() {
+        return knownSegmentId != UNKNOWN_ID;
+    }
+
+    private Optional<Topic> readAtIndex(long namespace, long index, Deadline deadline) {
+        return readRange(namespace, index, index, 1, deadline).stream().findFirst();
+    }
+
+    private List<Topic> readLatestPage(long lastIndex, Deadline deadline) {
+        return readRange(LATEST_NAMESPACE, Long.MIN_VALUE, lastIndex, Limits.MAX_ATTRIBUTE_PAGE_SIZE, deadline);
+    }
+
+    private List<Topic> readRange(long namespace, long firstIndex, long lastIndex, int limit, Deadline deadline) {
+        OptionalLong segmentId = findSegmentId(deadline);
+        if (segmentId.isEmpty()) {
+            return List.of();
+        }
+        ScanAttributesRequest request = ScanAttributesRequest.newBuilder()
+                .setSegmentId(segmentId.getAsLong())
+                .setInterval(AttributeInterval.newBuilder()
+                        .setNamespaceId(namespace)
+                        .setFirstIndex(firstIndex)
+                        .setLastIndex(lastIndex))
+                .setLimit(limit)
+                .build();
+        try {
+            return segments.scanAttributes(KafkaSegments.CATALOG_NAME, request, deadline).stream()
+                    .map(entry -> Topic.decode(entry.getValue(), request.getSegmentId()))
+                    .toList();
+        } catch (RequestException refusal) {
+            // A recovery, a restore or a repair changes the id.
+            knownSegmentId = UNKNOWN_ID;
+            if (refusal.getReason() != ErrorReason.SEGMENT_NOT_FOUND) {
+                throw refusal;
+            }
+            return readRange(namespace, firstIndex, lastIndex, limit, deadline);
+        }
+    }
+
+    private static AttributePut.Builder createPut(long namespace, long index, Topic entry) {
+        return AttributePut.newBuilder()
+                .setNamespaceId(namespace)
+                .setIndex(index)
+                .setValue(entry.encode());
+    }
+
+    /** A name whose hash belongs to an active topic cannot be created. The result is above {@link Long#MIN_VALUE}. */
+    static long hashName(String name) {
+        return Hashing.sha256().hashString(name, UTF_8).asLong() | 1;
+    }
+}

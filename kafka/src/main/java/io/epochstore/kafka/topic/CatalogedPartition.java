@@ -1,0 +1,12 @@
+package io.epochstore.kafka.topic;
+
+import java.util.concurrent.CompletableFuture;
+
+/** The catalog's view of one partition. Its futures fail with a Kafka error unless an active topic lists the partition. Thread-safe. */
+public interface CatalogedPartition {
+    /** Succeeds if the partition was listed at an instant during the call. */
+    CompletableFuture<?> confirmListing();
+
+    /** Creates the missing segment, unless a deleted one can be recovered. */
+    CompletableFuture<?> createSegment();
+}

@@ -1,0 +1,149 @@
+package io.epochstore.kafka.topic;
+
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.KafkaSegments;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.runtime.Parallel;
+import io.epochstore.runtime.Scheduler;
+import io.grpc.Deadline;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Periodically makes the partitions in a node's containers agree with the catalog. That completes an interrupted change, and joins what a
+ * restore or a repair took from different instants. In a cluster without topics, it makes one listing for each container.
+ */
+public final class TopicMonitor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TopicMonitor.class);
+
+    private static final Duration INTERVAL = Duration.ofSeconds(20);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final int PAGE_SIZE = 1000;
+    private static final int MAX_CONCURRENT_ITEMS = 16;
+
+    private final TopicCatalog catalog;
+    private final Supplier<Map<Integer, Container>> getRunningContainers;
+    private final ToIntFunction<String> getContainerOfName;
+    private final Scheduler scheduler;
+    private final CompletableFuture<Void> closure = new CompletableFuture<>();
+
+    /** The containers that had no partition while this node knew no catalog. */
+    private final Set<Container> unusedContainers = ConcurrentHashMap.newKeySet();
+
+    private record Difference(Topic topic, List<Integer> indexes) {}
+
+    /** {@code getRunningContainers} returns those of this node, by their ids. */
+    public TopicMonitor(
+            TopicCatalog catalog,
+            Supplier<Map<Integer, Container>> getRunningContainers,
+            ToIntFunction<String> getContainerOfName,
+            Scheduler scheduler) {
+        this.catalog = catalog;
+        this.getRunningContainers = getRunningContainers;
+        this.getContainerOfName = getContainerOfName;
+        this.scheduler = scheduler;
+    }
+
+    public void start() {
+        scheduler.start("kafka-topic-monitor", () -> {
+            while (!scheduler.awaitCompletion(closure, INTERVAL)) {
+                runIgnoringFailure(this::reconcileContainers);
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        closure.complete(null);
+    }
+
+    private void reconcileContainers() {
+        Map<Integer, Container> running = getRunningContainers.get();
+        List<Container> containers = new ArrayList<>(running.values());
+        unusedContainers.retainAll(containers);
+        boolean hasCatalog = catalog.getEntries().isSegmentKnown();
+        if (!hasCatalog) {
+            containers.removeAll(unusedContainers);
+        }
+        Map<String, RetentionPolicy> policies = new ConcurrentHashMap<>();
+        Set<Container> listed = ConcurrentHashMap.newKeySet();
+        forEachIgnoringFailures(containers, container -> {
+            listPartitions(container, policies);
+            listed.add(container);
+        });
+        if (!hasCatalog && policies.isEmpty()) {
+            unusedContainers.addAll(listed);
+            return;
+        }
+        Deadline deadline = Deadline.after(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        List<Difference> differences = new ArrayList<>();
+        catalog.forEachTopic(deadline, topic -> {
+            RetentionPolicy expected = topic.config().toPolicy();
+            List<Integer> indexes = topic.listPartitionIndexes().stream()
+                    .filter(index -> {
+                        String name = topic.getSegmentName(index);
+                        Container containerOfName = running.get(getContainerOfName.applyAsInt(name));
+                        return !expected.equals(policies.get(name))
+                                && containerOfName != null
+                                && listed.contains(containerOfName);
+                    })
+                    .toList();
+            if (!indexes.isEmpty()) {
+                differences.add(new Difference(topic, indexes));
+            }
+            scheduler.yieldThread();
+        });
+        forEachIgnoringFailures(
+                differences,
+                difference -> catalog.reconcilePartitions(difference.topic(), difference.indexes(), deadline));
+    }
+
+    private void listPartitions(Container container, Map<String, RetentionPolicy> policies) {
+        String afterName = "";
+        while (true) {
+            CompletableFuture<List<SegmentInfo>> listing =
+                    container.listSegments(KafkaSegments.PARTITION_PREFIX, afterName, PAGE_SIZE);
+            if (!scheduler.awaitCompletion(listing, INTERVAL)) {
+                listing.cancel(false);
+            }
+            List<SegmentInfo> page = scheduler.await(listing);
+            page.stream()
+                    .filter(segment -> KafkaSegments.isPartition(segment.name()))
+                    .forEach(segment -> policies.put(segment.name(), segment.retention()));
+            if (page.size() < PAGE_SIZE) {
+                return;
+            }
+            afterName = page.getLast().name();
+        }
+    }
+
+    private <T> void forEachIgnoringFailures(List<T> items, Consumer<T> action) {
+        Parallel.forEach(
+                scheduler,
+                "kafka-topic-check",
+                MAX_CONCURRENT_ITEMS,
+                items,
+                item -> runIgnoringFailure(() -> action.accept(item)));
+    }
+
+    /** The next round repeats the work. */
+    private static void runIgnoringFailure(Runnable action) {
+        try {
+            action.run();
+        } catch (RuntimeException failure) {
+            LOG.debug("A check of the Kafka partitions failed", failure);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.epochstore.kafka.partition;
+
+import io.epochstore.kafka.topic.CatalogedPartition;
+import java.util.concurrent.CompletableFuture;
+
+/** A partition that the catalog always lists, and whose segment the test creates. */
+record ListedPartition() implements CatalogedPartition {
+    @Override
+    public CompletableFuture<?> confirmListing() {
+        return CompletableFuture.allOf();
+    }
+
+    @Override
+    public CompletableFuture<?> createSegment() {
+        return CompletableFuture.failedFuture(new AssertionError("the partition's segment is missing"));
+    }
+}
