@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.epochstore.client.AdminClient;
+import io.epochstore.client.AppendOptions;
 import io.epochstore.client.AppendResult;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
@@ -237,6 +238,23 @@ class ApiEndToEndTest {
 
         assertThat(results.getFirst().join().offset()).isEqualTo(AppendResult.UNKNOWN_OFFSET);
         assertThat(results.getLast().join().offset()).isEqualTo(9L * appendCount);
+    }
+
+    @Test
+    void verifiedReplayAcceptsAppendsWithEventTimes() {
+        AppendOptions options = new AppendOptions().setEventTime(Instant.ofEpochSecond(1));
+        for (int count = 0; count < 3; count++) {
+            writer.append(PAYLOAD, options).join();
+        }
+
+        SegmentWriter resumed =
+                client.resumeWriter(segmentId, writer.getWriterId(), 1).join();
+        resumed.verifyReplay(WriterDigest.EMPTY, Stream.generate(() -> PAYLOAD).iterator());
+        var results =
+                Stream.generate(() -> resumed.append(PAYLOAD, options)).limit(4).toList();
+
+        assertThat(results.getFirst().join().offset()).isEqualTo(AppendResult.UNKNOWN_OFFSET);
+        assertThat(results.getLast().join().offset()).isEqualTo(27);
     }
 
     @Test

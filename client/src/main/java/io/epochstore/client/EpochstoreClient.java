@@ -312,7 +312,7 @@ public final class EpochstoreClient implements AutoCloseable {
     public CompletableFuture<Long> findOffset(long segmentId, Instant time) {
         FindOffsetRequest request = FindOffsetRequest.newBuilder()
                 .setSegmentId(segmentId)
-                .setTimeMillis(time.toEpochMilli())
+                .setTimeMillis(clampTime(time).toEpochMilli())
                 .build();
         return sendRequest(locateSegment(segmentId), FIND_OFFSET, request, FindOffsetResponse::getOffset);
     }
@@ -325,8 +325,8 @@ public final class EpochstoreClient implements AutoCloseable {
     public CompletableFuture<OffsetRange> findEventTimeRange(long segmentId, Instant since, Instant until) {
         FindEventTimeRangeRequest request = FindEventTimeRangeRequest.newBuilder()
                 .setSegmentId(segmentId)
-                .setSinceMillis(clampToMillis(since))
-                .setUntilMillis(clampToMillis(until))
+                .setSinceMillis(roundUpToMillis(since))
+                .setUntilMillis(roundUpToMillis(until))
                 .build();
         return sendRequest(
                 locateSegment(segmentId),
@@ -538,9 +538,13 @@ public final class EpochstoreClient implements AutoCloseable {
         return appendPipeline;
     }
 
-    private static long clampToMillis(Instant time) {
-        return Comparators.min(Comparators.max(time, Instant.EPOCH), Instant.ofEpochMilli(Long.MAX_VALUE))
-                .toEpochMilli();
+    /** A stored time is a whole millisecond, so it is at or after {@code time} exactly if it is at or after the result. */
+    private static long roundUpToMillis(Instant time) {
+        return clampTime(time).plusNanos(999_999).toEpochMilli();
+    }
+
+    private static Instant clampTime(Instant time) {
+        return Comparators.min(Comparators.max(time, Instant.EPOCH), Instant.ofEpochMilli(Long.MAX_VALUE));
     }
 
     private Supplier<Destination> locateSegment(long segmentId) {

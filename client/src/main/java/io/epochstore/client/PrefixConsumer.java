@@ -73,7 +73,15 @@ final class PrefixConsumer implements PrefixSubscription {
                     "%s is not of this cluster, which has %s containers"
                             .formatted(position, routes.getContainerCount()));
         }
-        var consumer = new PrefixConsumer(subscriptions, routes, position, listener, executor);
+        if (!position.matchesCluster(routes.getClusterId())) {
+            var refused = new PrefixConsumer(subscriptions, routes, position, listener, executor);
+            refused.fail(new RequestRefusedException(
+                    ErrorReason.INVALID_ARGUMENT,
+                    "%s is not of this cluster, whose id is %s".formatted(position, routes.getClusterId())));
+            return refused;
+        }
+        var consumer = new PrefixConsumer(
+                subscriptions, routes, position.withCluster(routes.getClusterId()), listener, executor);
         consumer.loop.executeInBackground(() -> consumer.streams.forEach(subscriptions::startSubscription));
         return consumer;
     }

@@ -62,14 +62,18 @@ public final class PrefixPosition {
     /**
      * Joins the positions of consumers that have shared a prefix, for example to share it among a different number.
      *
-     * @throws IllegalArgumentException if there is none, they differ in prefix or container count, or two have the same container
+     * @throws IllegalArgumentException if there is none, they differ in prefix, cluster or container count, or two have the same container
      */
     public static PrefixPosition merge(Collection<PrefixPosition> shares) {
         checkArgument(!shares.isEmpty(), "shares is empty");
-        PrefixPosition first = shares.iterator().next();
+        PrefixPosition first = shares.stream()
+                .filter(share -> !share.message.getClusterId().isEmpty())
+                .findFirst()
+                .orElse(shares.iterator().next());
         for (PrefixPosition share : shares) {
             checkArgument(
                     share.getNamePrefix().equals(first.getNamePrefix())
+                            && share.matchesCluster(first.message.getClusterId())
                             && share.getContainerCount() == first.getContainerCount(),
                     "%s is not of the same subscription as %s",
                     share,
@@ -156,6 +160,15 @@ public final class PrefixPosition {
     public String toString() {
         return "the position of prefix '%s' in %s of %s containers"
                 .formatted(getNamePrefix(), message.getContainersCount(), getContainerCount());
+    }
+
+    /** Returns whether the position is new, or comes from a subscription to {@code clusterId}. */
+    boolean matchesCluster(String clusterId) {
+        return message.getClusterId().isEmpty() || message.getClusterId().equals(clusterId);
+    }
+
+    PrefixPosition withCluster(String clusterId) {
+        return new PrefixPosition(message.toBuilder().setClusterId(clusterId).build());
     }
 
     List<StoredContainerPosition> getContainers() {

@@ -13,6 +13,7 @@ import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Receipts;
 import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.v1.ErrorDetail;
+import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.PrefixRequest;
 import io.epochstore.protocol.v1.PrefixResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
@@ -70,6 +71,14 @@ final class PrefixStream extends RoutedOperation {
         if (attempt != null) {
             attempt.cancel();
             attempt = null;
+        }
+    }
+
+    /** The refused receipt may be the position's, which says nothing about what this client has seen. */
+    @Override
+    protected void recordRefusal(ErrorDetail error) {
+        if (error.getReason() == ErrorReason.COMMIT_LOST) {
+            getReceipts().startVerification(dispatcher);
         }
     }
 

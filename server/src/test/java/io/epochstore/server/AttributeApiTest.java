@@ -110,6 +110,9 @@ final class AttributeApiTest {
             assertThat(client.findEventTimeRange(segmentId, Instant.ofEpochSecond(100), Instant.ofEpochSecond(200))
                             .join())
                     .isEqualTo(new OffsetRange(201, 400));
+            assertThat(client.findEventTimeRange(segmentId, Instant.ofEpochSecond(99, 1), Instant.ofEpochSecond(199, 1))
+                            .join())
+                    .isEqualTo(new OffsetRange(201, 400));
             assertThat(client.findEventTimeRange(segmentId, Instant.MIN, Instant.MAX)
                             .join())
                     .isEqualTo(new OffsetRange(1, 1000));

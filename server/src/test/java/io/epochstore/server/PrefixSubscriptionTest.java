@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.epochstore.client.DeliveryError;
 import io.epochstore.client.EpochstoreClient;
@@ -15,8 +17,13 @@ import io.epochstore.client.PrefixSegment;
 import io.epochstore.client.PrefixSubscription;
 import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.SegmentWriter;
+import io.epochstore.client.frame.PayloadParts;
+import io.epochstore.protocol.Receipts;
+import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.Route;
+import io.epochstore.protocol.v1.StoredContainerPosition;
+import io.epochstore.protocol.v1.StoredPrefixPosition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +39,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Prefix subscriptions of the Java client, on real sockets. */
 class PrefixSubscriptionTest {
@@ -102,6 +111,35 @@ class PrefixSubscriptionTest {
     private static PrefixPosition closeAndStore(PrefixSubscription subscription) {
         subscription.close();
         return PrefixPosition.fromByteArray(subscription.getCompletion().join().toByteArray());
+    }
+
+    /** A client of format 8 stored no cluster id, so only the receipt of its position is refused. */
+    @ParameterizedTest
+    @CsvSource({"another-cluster, INVALID_ARGUMENT", "'', COMMIT_LOST"})
+    void positionOfAnotherClusterFailsNoWriter(String clusterId, ErrorReason expectedReason) {
+        SegmentWriter writer = createWriters("foreign/" + expectedReason, 1).getFirst();
+        appendToAll(List.of(writer), "a");
+        int containerId = Routing.getContainerOfSegment(writer.getSegmentId());
+        ByteString body = StoredPrefixPosition.newBuilder()
+                .setNamePrefix("foreign/")
+                .setClusterId(clusterId)
+                .setContainerCount(client.getContainerCount())
+                .addContainers(StoredContainerPosition.newBuilder()
+                        .setContainerId(containerId)
+                        .setReceipt(
+                                Receipts.createReceipt(containerId, 1, /* claimId= */ 1, /* logOffset= */ 1_000_000)))
+                .build()
+                .toByteString();
+        PrefixPosition position = PrefixPosition.fromByteArray(
+                Bytes.concat(body.toByteArray(), Ints.toByteArray(PayloadParts.computeCrc32c(body))));
+
+        assertThatThrownBy(client.subscribePrefix(position, new Receiver()).getCompletion()::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        RequestRefusedException.class,
+                        refusal -> assertThat(refusal.getReason()).isEqualTo(expectedReason));
+
+        assertThat(writer.append(new byte[1]).join().offset()).isEqualTo(1);
     }
 
     /** Each container's position needs several requests. */

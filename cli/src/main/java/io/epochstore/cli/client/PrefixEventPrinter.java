@@ -16,13 +16,13 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /** Prints each event of a prefix subscription as a line of JSON. Thread-safe. */
 final class PrefixEventPrinter implements PrefixListener {
     private final JsonGenerator json;
     private final boolean keepGoing;
-    private final Consumer<PrefixEventPrinter> beforeFirstData;
+    private final boolean flushesEachLine;
+    private final Runnable beforeFirstData;
 
     /** The containers that have had a data line. Confined to the listener's calls. */
     private final Set<Integer> containerIds = new HashSet<>();
@@ -37,12 +37,14 @@ final class PrefixEventPrinter implements PrefixListener {
     /**
      * Unless {@code keepGoing}, an error ends the subscription instead of being printed.
      *
+     * @param flushesEachLine whether a call returns only once its line is written, so that a position includes no other
      * @param beforeFirstData runs before the first data line of each container
      */
-    PrefixEventPrinter(OutputStream output, boolean keepGoing, Consumer<PrefixEventPrinter> beforeFirstData)
+    PrefixEventPrinter(OutputStream output, boolean keepGoing, boolean flushesEachLine, Runnable beforeFirstData)
             throws IOException {
         this.beforeFirstData = beforeFirstData;
         this.keepGoing = keepGoing;
+        this.flushesEachLine = flushesEachLine;
         json = new JsonFactory().createGenerator(output).setRootValueSeparator(null);
     }
 
@@ -54,7 +56,7 @@ final class PrefixEventPrinter implements PrefixListener {
     @Override
     public void onData(PrefixSegment segment, long offset, ByteString data) {
         if (containerIds.add(Routing.getContainerOfSegment(segment.segmentId()))) {
-            beforeFirstData.accept(this);
+            beforeFirstData.run();
         }
         printLine("data", segment, () -> {
             json.writeNumberField("offset", offset);
@@ -106,6 +108,9 @@ final class PrefixEventPrinter implements PrefixListener {
             fields.writeJson();
             json.writeEndObject();
             json.writeRaw('\n');
+            if (flushesEachLine) {
+                json.flush();
+            }
         });
     }
 

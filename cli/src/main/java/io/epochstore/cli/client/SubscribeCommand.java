@@ -42,7 +42,7 @@ final class SubscribeCommand implements Callable<Integer> {
                     Runtime.getRuntime().maxMemory())
             / 8;
 
-    /** How long a signal waits for blocked output before the process exits with an earlier position. */
+    /** How long a signal waits for blocked output before the process exits within a line. */
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
     @Option(names = "--prefix", paramLabel = "PREFIX", defaultValue = "", description = "The start of the names.")
@@ -96,7 +96,10 @@ final class SubscribeCommand implements Callable<Integer> {
             // A container that the file has at its end would start at its later lengths after a crash, and so skip
             // bytes.
             var printer = new PrefixEventPrinter(
-                    StandardOutput.openStream(), keepGoing, current -> saveProgress(started.join(), current));
+                    StandardOutput.openStream(),
+                    keepGoing,
+                    /* flushesEachLine= */ positionFile != null,
+                    () -> saveProgress(started.join()));
             try (PrefixSubscription subscription = client.subscribePrefix(start, printer)) {
                 started.complete(subscription);
                 followUntilEnd(subscription, printer);
@@ -109,7 +112,9 @@ final class SubscribeCommand implements Callable<Integer> {
         var finished = new CountDownLatch(1);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             subscription.close();
-            var _ = Uninterruptibles.awaitUninterruptibly(finished, SHUTDOWN_TIMEOUT);
+            if (!Uninterruptibles.awaitUninterruptibly(finished, SHUTDOWN_TIMEOUT)) {
+                saveProgress(subscription);
+            }
         }));
         CompletableFuture<PrefixPosition> completion = subscription.getCompletion();
         try {
@@ -118,18 +123,17 @@ final class SubscribeCommand implements Callable<Integer> {
                         .handle((_, _) -> true)
                         .completeOnTimeout(false, SAVE_INTERVAL_SECONDS, SECONDS)
                         .join();
-                saveProgress(subscription, printer);
+                saveProgress(subscription);
             }
+            printer.flushLines();
         } finally {
             finished.countDown();
         }
         completion.join();
     }
 
-    private synchronized void saveProgress(PrefixSubscription subscription, PrefixEventPrinter printer) {
+    private synchronized void saveProgress(PrefixSubscription subscription) {
         PrefixPosition position = positionFile == null ? null : subscription.getPosition();
-        // The file may include only lines that have been written.
-        printer.flushLines();
         if (position != null && !position.equals(savedPosition)) {
             try {
                 savePosition(position);

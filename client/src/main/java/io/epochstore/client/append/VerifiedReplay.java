@@ -14,7 +14,7 @@ public record VerifiedReplay(long lastSequence, ImmutableLongArray terms) {
         long index = terms.length() - 1 - (lastSequence - append.sequence);
         return 0 <= index
                 && index < terms.length()
-                && terms.get((int) index) == computeTerm(append.sequence, append.sizeBytes, append.crc32c);
+                && terms.get((int) index) == computeTerm(append.sequence, append.payload.size(), append.crc32c);
     }
 
     /** Returns what one append adds to the value. docs/api.md defines the function. */

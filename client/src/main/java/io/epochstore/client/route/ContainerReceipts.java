@@ -66,10 +66,17 @@ public final class ContainerReceipts implements PresentedReceipts {
     /** Adds a receipt from a stream, which has not checked the earlier ones, and has them checked in the background. */
     public void addReceipt(CallDispatcher dispatcher, Receipt receipt) {
         mergeReceipt(receipt);
-        if (receipts.size() > 1 && !verifying) {
+        if (receipts.size() > 1) {
+            startVerification(dispatcher);
+        }
+    }
+
+    /** Has the owner check the receipts in the background, unless a check has just run. */
+    public void startVerification(CallDispatcher dispatcher) {
+        if (!receipts.isEmpty() && !verifying) {
             verifying = true;
             VerifyReceiptsRequest request = VerifyReceiptsRequest.newBuilder()
-                    .setContainerId(receipt.getContainerId())
+                    .setContainerId(receipts.get(0).getContainerId())
                     .build();
             var unused = UnaryOperation.send(dispatcher, () -> owner, VERIFY_RECEIPTS, request, VERIFICATION_TIMEOUT)
                     .whenComplete((response, failure) ->

@@ -74,7 +74,7 @@ public abstract class RoutedOperation implements CallDispatcher.PendingWork {
     /** Ends the current attempt, and then retries or fails the operation. */
     public final void handleAttemptError(ErrorDetail error) {
         if (!Errors.isRetryable(error)) {
-            getReceipts().recordError(error);
+            recordRefusal(error);
             fail(exceptions.createRefusal(error));
             return;
         }
@@ -87,6 +87,11 @@ public abstract class RoutedOperation implements CallDispatcher.PendingWork {
                 .getRetryGates()
                 .scheduleRetry(List.of(cause, getClass()), backoff.recordFailure(loop), destinationListener);
         destination.reportFailure(failedAddress, error);
+    }
+
+    /** Takes note that the owner may have refused the client's receipts. */
+    protected void recordRefusal(ErrorDetail error) {
+        getReceipts().recordError(error);
     }
 
     /** Ends the current attempt and starts the next without a backoff. */

@@ -24,7 +24,7 @@ public final class RoutingTable {
         this.routes = Stream.generate(ContainerRoute::new).limit(containerCount).toList();
     }
 
-    String getClusterId() {
+    public String getClusterId() {
         return clusterId;
     }
 
