@@ -6,6 +6,7 @@ import io.epochstore.backup.copy.ChunkCopier;
 import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
+import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Catalog;
 import io.epochstore.backup.repository.Manifest;
@@ -18,11 +19,14 @@ import io.epochstore.runtime.Parallel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds one backup to a repository. {@code model/backup.pml} models the protocol. One task calls {@link #createBackup}. */
@@ -30,7 +34,7 @@ public final class BackupCreator {
     /** The containers share the copier's budget, so this only has to hide the latency of their metadata requests. */
     static final int MAX_CONCURRENT_CONTAINERS = 64;
 
-    /** How often another process may publish a backup first. */
+    /** How often another process may publish a backup first. From the second on, that backup has pinned after this one began. */
     private static final int MAX_CONFLICTS = 8;
 
     private final Repository repository;
@@ -41,6 +45,7 @@ public final class BackupCreator {
     private final ChunkCopier copier;
     private volatile @Nullable PinLease currentLease;
     private volatile boolean cancelled;
+    private boolean isTakeoverAllowed;
 
     public BackupCreator(
             Repository repository,
@@ -57,18 +62,37 @@ public final class BackupCreator {
     }
 
     /** What the attempts that follow one latest backup have copied. After another backup, a prune may delete it. */
-    private record Work(Optional<Backup> latestBackup, Map<Integer, PartialCopy> copies, Progress added) {
+    private record Work(
+            Optional<Backup> latestBackup, Map<Integer, PartialCopy> copies, Set<Integer> buckets, Progress added) {
         Work(Catalog catalog) {
-            this(catalog.findLatest(), new ConcurrentHashMap<>(), new Progress());
+            this(catalog.findLatest(), new ConcurrentHashMap<>(), new ConcurrentSkipListSet<>(), new Progress());
+            latestBackup.ifPresent(backup -> buckets.addAll(backup.addedChunkBuckets()));
         }
     }
 
-    /** Returns the published backup, which holds every operation that was acknowledged before the call. Blocks. */
+    /** Lets the next backup follow one of another store of the cluster, which otherwise throws {@link ForeignRepositoryException}. */
+    public void allowTakeover() {
+        isTakeoverAllowed = true;
+    }
+
+    /**
+     * Returns a published backup that holds every operation that was acknowledged before the call. If other processes keep publishing
+     * first, it is one of theirs. Blocks.
+     */
     public Backup createBackup() {
+        return createBackup(/* mayShare= */ true);
+    }
+
+    /** Like {@link #createBackup()}, but fails instead of returning the backup of another process. */
+    Backup createOwnBackup() {
+        return createBackup(/* mayShare= */ false);
+    }
+
+    private Backup createBackup(boolean mayShare) {
         // The base is read before the pins are created, so that no pinned version precedes it.
         Catalog base = repository.readCatalog();
         var work = new Work(base);
-        for (int conflictCount = 0; conflictCount < MAX_CONFLICTS; ) {
+        for (int conflictCount = 0; mayShare || conflictCount < MAX_CONFLICTS; ) {
             base.verifyNotPromoted();
             try (var lease =
                     new PinLease(source, environment, pinSettings.timeout(), "backup " + getNextBackupId(base))) {
@@ -76,8 +100,9 @@ public final class BackupCreator {
                 if (cancelled) {
                     throw new CancellationException("the backup was cancelled");
                 }
-                Optional<Backup> backup = runAttempt(lease, base, work);
+                Optional<Backup> backup = runAttempt(lease, base, work, conflictCount >= MAX_CONFLICTS);
                 if (backup.isPresent()) {
+                    isTakeoverAllowed = false;
                     return backup.get();
                 }
             }
@@ -100,21 +125,34 @@ public final class BackupCreator {
         }
     }
 
-    /** Returns empty if another backup was published first, or a full copy continues with new pins. */
-    private Optional<Backup> runAttempt(PinLease lease, Catalog base, Work work) {
+    /**
+     * Returns empty if another backup was published first, or a full copy continues with new pins.
+     *
+     * @param sharesLatest whether to return the latest backup, which has pinned after the start of {@link #createBackup()}
+     */
+    private Optional<Backup> runAttempt(PinLease lease, Catalog base, Work work, boolean sharesLatest) {
         long startTimeMillis = environment.clock().currentTimeMillis();
         List<PinnedVersion> versions = lease.pinContainers(repository.listContainerIds());
-        // The registration follows the pins and precedes every upload, which is what a sweep relies on.
-        Optional<Catalog> registration = updateUnlessSuperseded(base, Catalog::addAttempt);
-        if (registration.isEmpty()) {
-            return Optional.empty();
-        }
-        int attemptNumber = registration.get().number();
-        BucketRecord buckets = source.readBuckets();
+        List<Integer> addedChunkBuckets;
+        int attemptNumber;
         try {
-            if (!copyContainers(lease, versions, work)) {
+            List<ContainerBackup> containers = prepareContainers(lease, versions, work);
+            if (sharesLatest
+                    && !mapContainers(containers, ContainerBackup::isLatestBackupForeign)
+                            .contains(true)) {
+                return work.latestBackup();
+            }
+            // The registration follows the pins and precedes every upload, which is what a sweep relies on.
+            Optional<Catalog> registration = updateUnlessSuperseded(base, Catalog::addAttempt);
+            if (registration.isEmpty()) {
                 return Optional.empty();
             }
+            attemptNumber = registration.get().number();
+            BucketRecord buckets = source.readBuckets();
+            if (!copyContainers(lease, containers, work)) {
+                return Optional.empty();
+            }
+            addedChunkBuckets = listAddedChunkBuckets(buckets, work);
         } catch (CorruptObjectException failure) {
             // A prune may have deleted the base after a later backup.
             if (repository.readCatalog().findLatest().equals(base.findLatest())) {
@@ -133,9 +171,7 @@ public final class BackupCreator {
                 base.number(),
                 startTimeMillis,
                 environment.clock().currentTimeMillis(),
-                buckets.listActive(BucketRecord.Role.CHUNK).stream()
-                        .filter(index -> index >= buckets.formatBucketCount())
-                        .toList(),
+                addedChunkBuckets,
                 work.added().getTotals().plannedChunkCount(),
                 work.added().getTotals().plannedBytes(),
                 manifests.stream()
@@ -145,29 +181,54 @@ public final class BackupCreator {
                 .map(_ -> backup);
     }
 
-    /** Returns whether all of {@code versions} are copied completely. */
-    private boolean copyContainers(PinLease lease, List<PinnedVersion> versions, Work work) {
-        List<ContainerBackup> containers = mapContainers(repository.listContainerIds(), containerId -> {
-            var container = new ContainerBackup(
-                    repository,
-                    source,
-                    lease,
-                    copier,
-                    containerId,
-                    versions.get(containerId),
-                    work.latestBackup(),
-                    Optional.ofNullable(work.copies().get(containerId)));
-            Consumer<ChunkReference> onPlanned = chunk -> {
-                progress.addPlanned(chunk.sizeBytes());
-                work.added().addPlanned(chunk.sizeBytes());
-            };
-            container.copyTables(onPlanned);
-            return container;
-        });
+    private List<ContainerBackup> prepareContainers(PinLease lease, List<PinnedVersion> versions, Work work) {
+        List<ContainerBackup> containers = mapContainers(
+                repository.listContainerIds(),
+                containerId -> new ContainerBackup(
+                        repository,
+                        source,
+                        lease,
+                        copier,
+                        containerId,
+                        versions.get(containerId),
+                        work.latestBackup(),
+                        Optional.ofNullable(work.copies().get(containerId))));
+        if (!isTakeoverAllowed
+                && mapContainers(containers, ContainerBackup::isLatestBackupForeign)
+                        .contains(true)) {
+            throw new ForeignRepositoryException();
+        }
+        forEachContainer(containers, ContainerBackup::recordHistory);
+        return containers;
+    }
+
+    /** The versions reference a bucket that was retired as lost until their repair, and the repository may have its chunks. */
+    private List<Integer> listAddedChunkBuckets(BucketRecord buckets, Work work) {
+        return IntStream.range(buckets.formatBucketCount(), buckets.getBucketCount())
+                .filter(index -> buckets.getRole(index) == BucketRecord.Role.CHUNK)
+                .filter(index -> !buckets.isRetired(index)
+                        || (work.buckets().contains(index)
+                                && repository.listContainerIds().stream()
+                                        .map(containerId ->
+                                                requireNonNull(work.copies().get(containerId)))
+                                        .anyMatch(copy ->
+                                                new StoredVersion(repository, copy.manifest()).hasChunkOf(index))))
+                .boxed()
+                .toList();
+    }
+
+    /** Returns whether all of {@code containers} are copied completely. */
+    private boolean copyContainers(PinLease lease, List<ContainerBackup> containers, Work work) {
+        Consumer<ChunkReference> onPlanned = chunk -> {
+            progress.addPlanned(chunk.sizeBytes());
+            work.added().addPlanned(chunk.sizeBytes());
+        };
+        forEachContainer(containers, container -> container.copyTables(onPlanned));
         var deadline = new ScanDeadline(environment.clock(), pinSettings.maxScanDuration());
         return !mapContainers(repository.listContainerIds(), containerId -> {
                     PartialCopy copy = containers.get(containerId).copyDataChunks(deadline);
                     work.copies().put(containerId, copy);
+                    work.buckets().addAll(containers.get(containerId).getCopiedBuckets());
                     lease.releasePin(containerId);
                     return copy.isComplete();
                 })
@@ -182,6 +243,10 @@ public final class BackupCreator {
 
     private static long getNextBackupId(Catalog catalog) {
         return catalog.findLatest().map(Backup::backupId).orElse(0L) + 1;
+    }
+
+    private void forEachContainer(List<ContainerBackup> containers, Consumer<ContainerBackup> action) {
+        Parallel.forEach(environment.scheduler(), "backup-container", MAX_CONCURRENT_CONTAINERS, containers, action);
     }
 
     private <T, R> List<R> mapContainers(List<T> inputs, Function<T, R> function) {

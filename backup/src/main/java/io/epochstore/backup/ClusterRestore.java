@@ -26,12 +26,18 @@ import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.layout.RestoreMarkers;
 import io.epochstore.core.format.layout.RetentionPause;
 import io.epochstore.core.format.layout.RetentionPauseRecords;
+import io.epochstore.core.format.metadata.DamagedExtentRow;
+import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.GarbageRow;
+import io.epochstore.core.format.metadata.KnownDamageRow;
 import io.epochstore.core.format.metadata.LostAndFoundRow;
 import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.PinSelector;
+import io.epochstore.core.format.metadata.PinnedKeyRow;
 import io.epochstore.core.format.metadata.PinnedVersion;
+import io.epochstore.core.format.metadata.QuarantineRow;
 import io.epochstore.core.history.HistoryReport;
 import io.epochstore.core.history.IdRenewal;
 import io.epochstore.core.history.NewHistory;
@@ -44,12 +50,14 @@ import io.epochstore.objectstore.scheduler.StoreSession;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -63,7 +71,8 @@ public final class ClusterRestore {
     /** The pin of a promoted cluster on all inherited keys, which the backups of its repository still reference. */
     public static final long PROMOTION_PIN_ID = 1;
 
-    private static final String AUTHOR = "restore";
+    static final String AUTHOR = "restore";
+
     private static final Duration BUCKET_TIMEOUT = Duration.ofSeconds(30);
 
     private final Repository repository;
@@ -78,6 +87,9 @@ public final class ClusterRestore {
     public record Result(Backup backup, List<HistoryReport> containers) {}
 
     private record PendingContainer(StoredVersion version, NewHistory history) {}
+
+    /** The chunk buckets are the directories of {@code generation}, which may also have keys of the backups {@code laterBackups}. */
+    record InPlace(int generation, List<Backup> laterBackups) {}
 
     public ClusterRestore(Repository repository, RestoreTarget target, CopySettings settings, Progress progress) {
         Repository.Identity identity = repository.getIdentity();
@@ -112,15 +124,17 @@ public final class ClusterRestore {
 
     /** Restores {@code backup}, with retention paused so that its oldest bytes do not expire at once. */
     public Result restoreBackup(Backup backup) {
-        return createCluster(backup, /* inPlace= */ false, () -> {});
+        verifyTarget(backup, /* inPlace= */ false);
+        return createCluster(backup, Optional.empty());
     }
 
-    /** Like {@link #restoreBackup}, for chunk buckets that already hold the chunks. {@code prepare} runs before the first write. */
-    Result restoreInPlace(Backup backup, Runnable prepare) {
-        return createCluster(backup, /* inPlace= */ true, prepare);
+    /** Like {@link #restoreBackup}, for chunk buckets in the repository. {@code prepare} runs before the first write. */
+    Result restoreInPlace(Backup backup, Supplier<InPlace> prepare) {
+        verifyTarget(backup, /* inPlace= */ true);
+        return createCluster(backup, Optional.of(prepare.get()));
     }
 
-    private Result createCluster(Backup backup, boolean inPlace, Runnable prepare) {
+    private void verifyTarget(Backup backup, boolean inPlace) {
         checkArgument(
                 target.addedChunkUris().size() == backup.addedChunkBuckets().size(),
                 "backup %s has %s added chunk buckets, but --added-store lists %s",
@@ -130,7 +144,10 @@ public final class ClusterRestore {
         if (findBegunBackupId().isEmpty()) {
             verifyEmptyBuckets(inPlace);
         }
-        prepare.run();
+    }
+
+    private Result createCluster(Backup backup, Optional<InPlace> promotion) {
+        boolean inPlace = promotion.isPresent();
         claimTarget(backup);
         var markers = new RestoreMarkers(retryingBuckets.getFirst());
         if (!retryingBuckets.getFirst().exists(ClusterRecord.KEY)) {
@@ -143,6 +160,7 @@ public final class ClusterRestore {
                         repository.listContainerIds(),
                         containerId -> reserveContainer(
                                 backup,
+                                promotion,
                                 new ContainerStore(
                                         objects,
                                         buckets,
@@ -161,7 +179,7 @@ public final class ClusterRestore {
                     "the restore of backup %s into %s is already complete; another restore needs empty buckets"
                             .formatted(backup.backupId(), cluster.bucketNames().getFirst()));
         }
-        recordBuckets(backup, inPlace);
+        recordBuckets(backup, inPlace, pending);
         buckets.loadRecord();
         List<Integer> unusableBuckets = buckets.findUnusableBuckets(BUCKET_TIMEOUT);
         checkState(unusableBuckets.isEmpty(), "the added buckets %s are unreachable", unusableBuckets);
@@ -174,7 +192,10 @@ public final class ClusterRestore {
                 pending,
                 version -> copyChunks(
                         version.getManifest(),
-                        inPlace
+                        promotion
+                                        .filter(directory -> directory.generation()
+                                                == version.getManifest().generation())
+                                        .isPresent()
                                 ? version.getManifest().damagedKeys().stream().map(key -> new ChunkReference(key, 0))
                                 : version.scanChunks(),
                         objects,
@@ -220,21 +241,60 @@ public final class ClusterRestore {
     }
 
     /** Returns empty if an earlier or concurrent attempt has committed the container. */
-    private Optional<PendingContainer> reserveContainer(Backup backup, ContainerStore store) {
+    private Optional<PendingContainer> reserveContainer(
+            Backup backup, Optional<InPlace> promotion, ContainerStore store) {
         if (!HistoryBoundary.readFirstRecords(store).isEmpty()) {
             return Optional.empty();
         }
         StoredVersion version = StoredVersion.read(repository, backup, store.containerId());
-        NewHistory history = NewHistory.begin(
-                store, environment, AUTHOR, version.getManifest().version().epoch());
+        long highestEpoch = Math.max(
+                version.getManifest().version().epoch(),
+                promotion
+                        .map(directory -> findHighestEpoch(directory, store.containerId()))
+                        .orElse(0L));
+        NewHistory history = NewHistory.begin(store, environment, AUTHOR, highestEpoch);
         Optional<RecoveredState> served = history.recoverEndedEpoch();
         // The container was committed since the first read, and may already have acknowledged appends.
         served.ifPresent(state -> history.commit(state, IdRenewal.NONE, _ -> {}));
         return served.isPresent() ? Optional.empty() : Optional.of(new PendingContainer(version, history));
     }
 
-    /** Keys and checksums contain bucket indexes, so each added chunk bucket gets the index that it had. */
-    private void recordBuckets(Backup backup, boolean inPlace) {
+    /** Returns an epoch of the latest history that has keys in the repository. An owner takes a key of a later epoch for a lost claim. */
+    private long findHighestEpoch(InPlace promotion, int containerId) {
+        long highestEpoch = repository.listHistoryEpochs(containerId).max().orElse(0);
+        // The commands of format 8 and earlier have created no history markers.
+        for (Backup later : promotion.laterBackups()) {
+            try {
+                highestEpoch = Math.max(
+                        highestEpoch,
+                        repository.readManifest(later, containerId).historyEpoch());
+            } catch (CorruptObjectException _) {
+                // The damage of a later backup must not prevent the promotion of an intact one.
+            }
+        }
+        return highestEpoch;
+    }
+
+    /** Returns the highest bucket index in the keys that {@code version} has in its rows, and whose chunks the backup may lack. */
+    private static int findHighestBucket(StoredVersion version) {
+        MetadataView rows = version.getRows();
+        return Streams.concat(
+                        version.getManifest().damagedKeys().stream(),
+                        rows.scanKnownDamage().map(KnownDamageRow::key),
+                        rows.scanQuarantine().map(QuarantineRow::key),
+                        rows.scanPins()
+                                .flatMap(pin -> rows.scanPinnedKeys(pin.pinId()))
+                                .map(PinnedKeyRow::key))
+                .mapToInt(ChunkKey::bucket)
+                .max()
+                .orElse(ChunkKey.HASHED);
+    }
+
+    /**
+     * Keys and checksums contain bucket indexes, so each added chunk bucket gets the index that it had. Every other index that a row
+     * names becomes that of a retired bucket.
+     */
+    private void recordBuckets(Backup backup, boolean inPlace, List<PendingContainer> containers) {
         ClusterRecord stored =
                 Rereader.withBackoff(environment).rereadOnFailure(() -> cluster.formatBuckets(retryingBuckets));
         checkArgument(
@@ -260,6 +320,8 @@ public final class ClusterRestore {
                     uri);
         }
         editor.setChunksAccepted(false);
+        editor.skipIndexesBelow(
+                Collections.max(mapContainers(containers, container -> findHighestBucket(container.version()))) + 1);
         if (!target.logUris().isEmpty()) {
             editor.changeBuckets(BucketRecord.Role.LOG, target.logUris(), List.of());
         }
@@ -270,9 +332,15 @@ public final class ClusterRestore {
         Set<ChunkKey> damagedKeys = new HashSet<>(manifest.damagedKeys());
         copier.forEachChunk(chunks, chunk -> {
             ChunkKey key = chunk.key();
-            if (key.bucket() != ChunkKey.HASHED
-                    && damagedKeys.contains(key)
-                    && !buckets.listInUse().contains(key.bucket())) {
+            if (key instanceof LogKey copy) {
+                var _ = copier.copyUnlessAbsent(
+                        key,
+                        repository.openDamagedChunks(manifest.generation()),
+                        objects,
+                        copy.inBucket(ChunkKey.HASHED));
+                return;
+            }
+            if (damagedKeys.contains(key) && findRestoredKey(key, buckets).isEmpty()) {
                 return;
             }
             try {
@@ -320,6 +388,16 @@ public final class ClusterRestore {
                         .ifPresent(key -> rows.putLostAndFound(entry.withKey(key))));
     }
 
+    /** Gives the damaged extents the restored keys of their log chunks. */
+    private static void rewriteDamagedExtents(MetadataBatch rows) {
+        for (DamagedExtentRow damaged : rows.scanDamagedExtents().toList()) {
+            ExtentRow extent =
+                    rows.findExtent(damaged.segmentId(), damaged.startOffset()).orElseThrow();
+            rows.deleteExtent(extent);
+            rows.putExtent(extent.withChunk(damaged.chunk().inBucket(ChunkKey.HASHED)));
+        }
+    }
+
     /** The marks and the pins of backups concern the original's buckets, so they are dropped. The audit finds what a repository has in addition. */
     private HistoryReport commitContainer(PendingContainer container, BucketRecord buckets, boolean inPlace) {
         PinnedVersion version = container.version().getManifest().version();
@@ -329,6 +407,7 @@ public final class ClusterRestore {
                 rows.removeGarbage(marks);
             }
             rewriteLostAndFound(rows, container.version().getManifest(), buckets);
+            rewriteDamagedExtents(rows);
             rows.scanPins()
                     .filter(pin -> pin.holder() == PinRow.Holder.BACKUP || pin.holder() == PinRow.Holder.RESTORE)
                     .toList()

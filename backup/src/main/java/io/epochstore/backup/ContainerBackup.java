@@ -12,6 +12,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.format.layout.HistoryRecords;
 import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.Lineage;
@@ -20,12 +21,15 @@ import io.epochstore.core.format.metadata.PinnedVersion;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.core.format.table.TableStore;
+import io.epochstore.core.recovery.EpochRecord;
+import io.epochstore.core.recovery.HistoryBoundary;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -39,9 +43,12 @@ final class ContainerBackup {
     private final PinLease lease;
     private final ChunkCopier copier;
     private final Optional<PartialCopy> base;
+    private final ContainerStore sourceStore;
+    private final Optional<Manifest> latestManifest;
     private final StoredVersion version;
     private final int generation;
     private final Map<String, ChunkKey> damagedKeys = new ConcurrentSkipListMap<>();
+    private final Set<Integer> copiedBuckets = new ConcurrentSkipListSet<>();
     private List<ChunkReference> changedChunks = List.of();
 
     /**
@@ -61,7 +68,7 @@ final class ContainerBackup {
         this.source = source;
         this.lease = lease;
         this.copier = copier;
-        var sourceStore = new ContainerStore(
+        sourceStore = new ContainerStore(
                 source.getObjects(),
                 repository.getIdentity().clusterId(),
                 containerId,
@@ -76,9 +83,9 @@ final class ContainerBackup {
                         sourceStore,
                         pinned,
                         rows -> lineage.continuesVersion(earlier.historyEpoch(), earlier.version(), rows));
+        latestManifest = latestBackup.map(backup -> repository.readManifest(backup, containerId));
         base = earlierCopy
-                .or(() -> latestBackup.map(
-                        backup -> PartialCopy.ofComplete(repository.readManifest(backup, containerId))))
+                .or(() -> latestManifest.map(PartialCopy::ofComplete))
                 .filter(copy -> isContinued.test(copy.manifest()));
         // Attempts with one base share a new generation, so they resume each other. None chooses it after the next
         // backup.
@@ -87,6 +94,37 @@ final class ContainerBackup {
                         .map(backup -> Math.toIntExact(backup.backupId()))
                         .orElse(0));
         version = new StoredVersion(repository, new Manifest(containerId, generation, lineage.getFirstEpoch(), pinned));
+    }
+
+    /** Returns whether the latest backup is of a store from which the source was restored or copied, or of such a copy of the source. */
+    boolean isLatestBackupForeign() {
+        long historyEpoch = version.getManifest().historyEpoch();
+        long latestEpoch = latestManifest.map(Manifest::historyEpoch).orElse(historyEpoch);
+        if (latestEpoch == historyEpoch) {
+            return false;
+        }
+        List<EpochRecord> firstRecords = HistoryBoundary.readFirstRecords(sourceStore);
+        List<HistoryRecords.Start> starts = new HistoryRecords(sourceStore).readAll();
+        return (latestEpoch != Format.FIRST_EPOCH
+                        && starts.stream().noneMatch(start -> start.firstEpoch() == latestEpoch))
+                || starts.stream().anyMatch(start -> start.firstEpoch() > latestEpoch && start.importId() != 0)
+                || firstRecords.stream()
+                        .anyMatch(first -> first.getKey().epoch() > latestEpoch
+                                && first.ownerId().equals(ClusterRestore.AUTHOR));
+    }
+
+    /** Must precede the registration of the attempt, so that a promotion knows each history of which the repository can get a chunk. */
+    void recordHistory() {
+        Manifest manifest = version.getManifest();
+        if (manifest.historyEpoch()
+                != latestManifest.map(Manifest::historyEpoch).orElse(Format.FIRST_EPOCH)) {
+            repository.createHistoryMarker(manifest.containerId(), manifest.historyEpoch());
+        }
+    }
+
+    /** Returns the indexes of the source's buckets of which this instance has copied a chunk, or found the copy. */
+    Set<Integer> getCopiedBuckets() {
+        return copiedBuckets;
     }
 
     /** Copies the new tables, and passes every chunk that the version of the base lacks to {@code onPlanned}. */
@@ -132,6 +170,7 @@ final class ContainerBackup {
             ChunkKey key = chunk.key();
             if (copier.copyUnlessAbsent(key, source.getObjects(), repository.openDamagedChunks(generation), key)) {
                 storedKeys.add(key);
+                copiedBuckets.add(key.bucket());
             } else {
                 LoggerFactory.getLogger(ContainerBackup.class)
                         .warn("The store lacks the chunk {} of an entry in lost+found", key);
@@ -191,6 +230,7 @@ final class ContainerBackup {
     private Optional<CorruptObjectException> copyChunk(ChunkKey key) {
         try {
             copier.copyChunk(key, source.getObjects(), repository.openChunks(generation));
+            copiedBuckets.add(key.bucket());
             return Optional.empty();
         } catch (CorruptObjectException failure) {
             lease.verifyPin(key.containerId());

@@ -20,29 +20,31 @@ import org.slf4j.LoggerFactory;
 public final class Follower {
     private static final Logger LOGGER = LoggerFactory.getLogger(Follower.class);
 
-    /** A verification or restore that selects the latest backup has two intervals to start. */
+    /** A user who selects a backup from the list has two intervals to start its restore. */
     private static final int KEPT_BACKUP_COUNT = 3;
 
     private final Repository repository;
     private final BackupCreator creator;
+    private final Runnable verifyBucket;
     private final Clock clock;
     private final Deque<Backup> ownBackups = new ArrayDeque<>();
     private volatile long coveredTimeMillis;
     private CompletableFuture<Void> sweep = CompletableFuture.completedFuture(null);
 
-    /** Reads the catalog. Blocks. */
-    public Follower(Repository repository, BackupCreator creator) {
+    /** Reads the catalog. Blocks. {@code verifyBucket} runs before each backup, and throws to fail it. */
+    public Follower(Repository repository, BackupCreator creator, Runnable verifyBucket) {
+        this.verifyBucket = verifyBucket;
         this.repository = repository;
         this.creator = creator;
         clock = repository.getEnvironment().clock();
-        coveredTimeMillis = repository
-                .readCatalog()
-                .findLatest()
+        coveredTimeMillis = repository.readCatalog().backups().reversed().stream()
+                .filter(backup -> backup.damagedChunkCount() == 0)
+                .findFirst()
                 .map(Backup::startTimeMillis)
                 .orElseGet(clock::currentTimeMillis);
     }
 
-    /** Returns the age of the oldest operation that the repository may lack, or before the first backup that of this instance. Thread-safe. */
+    /** Returns the age of the oldest operation that the repository may lack: the age of the latest backup without damage, or else of this instance. Thread-safe. */
     public Duration getLag() {
         return Duration.ofMillis(Math.max(0, clock.currentTimeMillis() - coveredTimeMillis));
     }
@@ -56,9 +58,10 @@ public final class Follower {
                 if (repository.readCatalog().isPromoted()) {
                     return;
                 }
-                published = Optional.of(creator.createBackup());
-            } catch (CancellationException cancellation) {
-                throw cancellation;
+                verifyBucket.run();
+                published = Optional.of(creator.createOwnBackup());
+            } catch (CancellationException | ForeignRepositoryException failure) {
+                throw failure;
             } catch (RuntimeException failure) {
                 LOGGER.warn(
                         "The backup failed and will be repeated; the lag is {} s: {}",
@@ -67,7 +70,9 @@ public final class Follower {
                 published = Optional.empty();
             }
             published.ifPresent(backup -> {
-                coveredTimeMillis = backup.startTimeMillis();
+                if (backup.damagedChunkCount() == 0) {
+                    coveredTimeMillis = backup.startTimeMillis();
+                }
                 ownBackups.addLast(backup);
                 onPublished.accept(backup);
                 dropReplacedBackups();
@@ -97,13 +102,28 @@ public final class Follower {
         List<Backup> replaced = ownBackups.stream()
                 .limit(Math.max(0, ownBackups.size() - KEPT_BACKUP_COUNT))
                 .toList();
+        var guard = new PruneGuard(repository);
         try {
             new Pruner(repository)
                     .pruneBackups(
-                            backups ->
-                                    backups.stream().filter(replaced::contains).toList(),
+                            backups -> guard.selectDroppable(
+                                    backups,
+                                    backups.stream().filter(replaced::contains).toList()),
                             Pruner.Sweep.NEVER);
-            ownBackups.removeAll(replaced);
+            for (Backup backup : replaced) {
+                PruneGuard.Reason reason = guard.getReasonsByBackupId().get(backup.backupId());
+                if (reason == PruneGuard.Reason.READER) {
+                    continue;
+                }
+                // A comparison can scan whole tables, so it is not repeated for each later backup.
+                ownBackups.remove(backup);
+                if (reason != null) {
+                    LOGGER.warn(
+                            "Backup {} stays until 'epochstore backup prune': {}",
+                            backup.backupId(),
+                            reason.getDescription());
+                }
+            }
         } catch (ObjectStoreException | CorruptObjectException | IllegalArgumentException failure) {
             LOGGER.warn("The prune failed and will be repeated: {}", failure.getMessage());
         }

@@ -32,6 +32,7 @@ final class PinLease implements AutoCloseable {
     private final Map<Integer, PinnedVersion> versions = new ConcurrentHashMap<>();
     private final Set<Integer> pinnedContainerIds = new ConcurrentSkipListSet<>();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    private volatile CompletableFuture<Void> pinning = CompletableFuture.completedFuture(null);
 
     PinLease(SourceCluster source, Environment environment, Duration timeout, String reason) {
         this.reason = reason;
@@ -49,9 +50,14 @@ final class PinLease implements AutoCloseable {
 
     /** Returns a version of each of {@code containerIds} that contains everything acknowledged before the call. */
     List<PinnedVersion> pinContainers(List<Integer> containerIds) {
-        pinInParallel(
-                containerIds.stream().filter(id -> !source.isPinnedLast(id)).toList());
-        pinInParallel(containerIds.stream().filter(source::isPinnedLast).toList());
+        pinning = new CompletableFuture<>();
+        try {
+            pinInParallel(
+                    containerIds.stream().filter(id -> !source.isPinnedLast(id)).toList());
+            pinInParallel(containerIds.stream().filter(source::isPinnedLast).toList());
+        } finally {
+            pinning.complete(null);
+        }
         return containerIds.stream().map(id -> requireNonNull(versions.get(id))).toList();
     }
 
@@ -63,6 +69,10 @@ final class PinLease implements AutoCloseable {
             // A request that fails may still have created the pin.
             pinnedContainerIds.add(containerId);
             versions.put(containerId, requestPin(containerId));
+            // A request for another container may outlast the process, so this pin does not wait for close().
+            if (closed.isDone()) {
+                releasePin(containerId);
+            }
         });
     }
 
@@ -77,14 +87,23 @@ final class PinLease implements AutoCloseable {
     }
 
     void releasePin(int containerId) {
-        if (pinnedContainerIds.remove(containerId)) {
+        // The id stays until the response, so that a concurrent close() does not return before it.
+        if (pinnedContainerIds.contains(containerId)) {
             sendRequest(containerId, _ -> source.releasePin(containerId, pinId));
+            pinnedContainerIds.remove(containerId);
         }
     }
 
     @Override
     public void close() {
         closed.complete(null);
+        // A release that overtakes the creation of its pin has no effect.
+        forEachPin(containerId -> {
+            if (versions.containsKey(containerId)) {
+                releasePin(containerId);
+            }
+        });
+        scheduler.awaitCompletion(pinning);
         forEachPin(this::releasePin);
     }
 

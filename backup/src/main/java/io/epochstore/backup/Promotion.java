@@ -5,9 +5,9 @@ import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.runtime.Parallel;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -20,7 +20,7 @@ public final class Promotion {
     private final Backup backup;
     private final int generation;
 
-    /** Throws {@link BackupFailedException} if the chunks of {@code backup} are not all in one directory for each bucket. */
+    /** Reads the manifests of {@code backup}. */
     public Promotion(Repository repository, Backup backup) {
         this.repository = repository;
         this.backup = backup;
@@ -30,12 +30,9 @@ public final class Promotion {
                 BackupCreator.MAX_CONCURRENT_CONTAINERS,
                 repository.listContainerIds(),
                 containerId -> repository.readManifest(backup, containerId).generation());
-        if (Set.copyOf(generations).size() > 1) {
-            throw new BackupFailedException(
-                    "backup " + backup.backupId()
-                            + " cannot be promoted, because a repair of lost metadata has moved some containers to another directory; use 'epochstore restore --store'");
-        }
-        generation = generations.getFirst();
+        // The other containers are copied. In an earlier generation, a prune may still be deleting keys that the backup
+        // needs.
+        generation = Collections.max(generations);
     }
 
     /** Returns the prefixes, within the repository, of the new cluster's format buckets. */
@@ -55,7 +52,7 @@ public final class Promotion {
         return restore.restoreInPlace(backup, this::sealCatalog);
     }
 
-    private void sealCatalog() {
+    private ClusterRestore.InPlace sealCatalog() {
         var _ = repository.updateCatalog(catalog -> {
             if (catalog.promotedBackupId() == backup.backupId()) {
                 return Optional.empty();
@@ -66,6 +63,11 @@ public final class Promotion {
             }
             return Optional.of(catalog.promoteBackup(backup));
         });
+        return new ClusterRestore.InPlace(
+                generation,
+                repository.readCatalog().backups().stream()
+                        .filter(later -> later.backupId() > backup.backupId())
+                        .toList());
     }
 
     private List<String> formatPrefixes(List<Integer> bucketIndexes) {

@@ -365,6 +365,8 @@ public final class BackupSimulation {
 
     /** The restored cluster references chunks again that the later backups of its original have dropped. */
     private void alternateHistories(TestCluster restored) {
+        source.allowTakeover();
+        restored.allowTakeover();
         site.store.setFaultInjector(this::chooseFault);
         for (int round = 0; round < 3; round++) {
             CompletableFuture<Void> prune = scheduler.forkAction("prune", this::tryPrune);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import io.epochstore.backup.copy.ChunkCopier;
+import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
 import io.epochstore.backup.repository.Backup;
@@ -19,8 +21,14 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Pin;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.api.SegmentRule;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.ForwardingObjectStore;
+import io.epochstore.objectstore.ObjectContent;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import io.epochstore.simulator.StoreRequest.Operation;
@@ -31,12 +39,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BackupTest {
@@ -99,7 +111,21 @@ class BackupTest {
                             cluster.connect(host),
                             TestSite.SMALL_PARTS,
                             PinSettings.ofTimeout(PIN_TIMEOUT),
-                            new Progress()));
+                            new Progress()),
+                    () -> {});
+        }
+
+        /** Returns once the follower, whose interval is 20 s, has started. */
+        Follower startFollower() {
+            TestSite.Host host = site.startHost("follower");
+            Scheduler scheduler = host.getEnvironment().scheduler();
+            Follower follower = site.environment.scheduler().await(scheduler.fork("open", () -> createFollower(host)));
+            var _ = scheduler.forkAction("follow", () -> follower.followCluster(Duration.ofSeconds(20), _ -> {}));
+            return follower;
+        }
+
+        List<Backup> listBackups() {
+            return site.snapshotRepository().readCatalog().backups();
         }
 
         byte[] findSegmentChunk(String bucketName) {
@@ -359,6 +385,7 @@ class BackupTest {
 
             assertThat(slowRestore).isCompletedExceptionally();
             later.appendBytes(100);
+            restored.allowTakeover();
             later.verifyRestored(restored, restored.createBackup());
         });
     }
@@ -623,6 +650,218 @@ class BackupTest {
                     .containsExactly(first);
             fixture.segment.verifyRestored(fixture.restoreBackup(first), first);
             assertThatThrownBy(() -> fixture.pruneBackups()).isInstanceOf(CorruptObjectException.class);
+        });
+    }
+
+    @Test
+    void followerKeepsTheLastBackupBeforeDamageAndReportsItsAge() {
+        runScenario(fixture -> {
+            fixture.segment.appendBytes(100);
+            fixture.site.runCommand("operator", fixture.cluster::openRepository);
+            Follower follower = fixture.startFollower();
+            while (fixture.listBackups().isEmpty()) {
+                fixture.site.sleep(Duration.ofMillis(100));
+            }
+            Backup intact = fixture.listBackups().getFirst();
+            fixture.appendChunks(1);
+            fixture.site.getObjects("source0").forEach((key, chunk) -> {
+                if (key.contains("/segment/")) {
+                    chunk[7] ^= 1;
+                }
+            });
+
+            fixture.site.sleep(Duration.ofMinutes(5));
+
+            assertThat(fixture.listBackups()).hasSizeBetween(4, 5).startsWith(intact);
+            assertThat(follower.getLag()).isGreaterThan(Duration.ofMinutes(5));
+            fixture.segment.verifyRestored(fixture.restoreBackup(intact), intact);
+        });
+    }
+
+    @Test
+    void followerKeepsALeasedBackupUntilItsReaderEndsOrTheLeaseExpires() {
+        runScenario(fixture -> {
+            fixture.site.runCommand("operator", fixture.cluster::openRepository);
+            fixture.startFollower();
+            fixture.site.sleep(Duration.ofMinutes(1));
+            Function<TestSite.Host, ReaderLease> acquireLease = host -> {
+                Repository repository = host.openRepository();
+                return ReaderLease.acquire(
+                        repository, () -> repository.readCatalog().backups().getLast(), 7, Duration.ofMinutes(5));
+            };
+
+            fixture.site.runCommand("restore", host -> {
+                try (ReaderLease lease = acquireLease.apply(host)) {
+                    host.getEnvironment().scheduler().sleep(Duration.ofMinutes(12));
+                    return assertThat(fixture.listBackups()).startsWith(lease.getBackup());
+                }
+            });
+            fixture.site.sleep(Duration.ofMinutes(1));
+            assertThat(fixture.listBackups().getFirst().backupId()).isGreaterThan(30);
+
+            Backup abandoned = fixture.site.runCommand("restore", acquireLease).getBackup();
+            fixture.site.sleep(Duration.ofMinutes(4));
+            assertThat(fixture.listBackups()).contains(abandoned);
+            fixture.site.sleep(Duration.ofMinutes(2));
+            assertThat(fixture.listBackups()).doesNotContain(abandoned);
+        });
+    }
+
+    @Test
+    void pruneThatHasNotSeenALeaseSelectsAgain() {
+        runScenario(fixture -> {
+            Backup first = fixture.cluster.createBackup();
+            fixture.cluster.createBackup();
+            var release = new CompletableFuture<Void>();
+            fixture.site.store.setFaultInjector(
+                    request -> request.clientName().startsWith("prune") && request.operation() == Operation.CREATE
+                            ? new StoreFault.Hold(release)
+                            : new StoreFault.None());
+            CompletableFuture<Map<Long, PruneGuard.Reason>> prune =
+                    fixture.site.environment.scheduler().fork("prune", fixture.site::pruneUnprotectedBackups);
+            fixture.site.sleep(Duration.ofSeconds(3));
+
+            fixture.site.runCommand(
+                    "restore", host -> ReaderLease.acquire(host.openRepository(), () -> first, 7, Duration.ofHours(1)));
+            release.complete(null);
+
+            assertThat(fixture.site.environment.scheduler().await(prune))
+                    .isEqualTo(Map.of(1L, PruneGuard.Reason.READER));
+            assertThat(fixture.listBackups()).contains(first);
+        });
+    }
+
+    @Test
+    void backupOfAnotherStoreOfTheClusterNeedsATakeover() {
+        runScenario(fixture -> {
+            fixture.appendChunks(1);
+            Backup original = fixture.cluster.createBackup();
+            TestCluster restored = fixture.restoreBackup(original);
+
+            assertThatThrownBy(restored::createBackup).isInstanceOf(ForeignRepositoryException.class);
+            assertThat(fixture.listBackups()).containsExactly(original);
+            assertThat(fixture.site.snapshotRepository().readCatalog().attemptNumbers())
+                    .isEmpty();
+
+            restored.allowTakeover();
+            restored.createBackup();
+            assertThatThrownBy(fixture.cluster::createBackup).isInstanceOf(ForeignRepositoryException.class);
+            assertThat(fixture.site.pruneUnprotectedBackups()).isEqualTo(Map.of(1L, PruneGuard.Reason.DISCONTINUITY));
+        });
+    }
+
+    @Test
+    void pruneKeepsTheBackupsWithTheOnlyCopyOfHeldBytes() {
+        runScenario(fixture -> {
+            var other = new RecordedSegment(fixture.site, fixture.cluster, CONTAINER_ID, "other");
+            other.appendBytes(100);
+            fixture.segment.appendBytes(100);
+            fixture.cluster.createBackup();
+            other.delete();
+            fixture.cluster.createBackup();
+            fixture.segment.appendBytes(100);
+            fixture.segment.truncateTo(50);
+            fixture.cluster.createBackup();
+            fixture.segment.delete();
+            fixture.cluster.createBackup();
+            var hold = new SegmentRule.Hold(new SegmentRule.Key("case", "tru", /* isPrefix= */ true), "");
+            fixture.cluster.callOwner(
+                    CONTAINER_ID,
+                    owner -> owner.getRules().changeRules(List.of(hold), List.of(), OptionalLong.empty()));
+            fixture.cluster.createBackup();
+
+            assertThat(fixture.site.pruneUnprotectedBackups())
+                    .isEqualTo(Map.of(2L, PruneGuard.Reason.HOLD, 3L, PruneGuard.Reason.HOLD));
+
+            assertThat(fixture.listBackups()).extracting(Backup::backupId).containsExactly(2L, 3L, 5L);
+        });
+    }
+
+    @Test
+    void manyConcurrentBackupsAllSucceed() {
+        runScenario(fixture -> {
+            fixture.appendChunks(1);
+            fixture.cluster.createBackup();
+            fixture.segment.appendBytes(100);
+            long startMillis = fixture.site.simulation.getTimeMillis();
+            Scheduler scheduler = fixture.site.environment.scheduler();
+
+            List<CompletableFuture<Backup>> backups = IntStream.range(0, 30)
+                    .mapToObj(_ -> scheduler.fork("backup", fixture.cluster::createBackup))
+                    .toList();
+
+            assertThat(backups).allMatch(backup -> scheduler.await(backup).startTimeMillis() >= startMillis);
+        });
+    }
+
+    @Test
+    void cancellationReleasesAPinThatIsStillBeingCreated() {
+        runScenario(fixture -> {
+            fixture.segment.appendBytes(100);
+            fixture.site.runCommand("operator", fixture.cluster::openRepository);
+            fixture.site.store.setFaultInjector(request ->
+                    request.operation() == Operation.CREATE && request.key().matches("source0/.*/table/.*")
+                            ? new StoreFault.Delay(Duration.ofSeconds(3))
+                            : new StoreFault.None());
+
+            fixture.site.runCommand("backup", host -> {
+                var creator = new BackupCreator(
+                        host.openRepository(),
+                        fixture.cluster.connect(host),
+                        TestSite.SMALL_PARTS,
+                        PinSettings.ofTimeout(Duration.ofHours(1)),
+                        new Progress());
+                var _ = host.getEnvironment().scheduler().fork("create", creator::createBackup);
+                host.getEnvironment().scheduler().sleep(Duration.ofMillis(1500));
+                creator.releasePins();
+                fixture.site.simulation.schedule(Duration.ZERO, host.process()::kill);
+                return creator;
+            });
+            fixture.site.sleep(Duration.ofSeconds(30));
+
+            assertThat(fixture.cluster.<List<Pin>>callOwner(
+                            CONTAINER_ID, owner -> owner.getPins().listPins()))
+                    .isEmpty();
+        });
+    }
+
+    @Test
+    void readsOfABackupStayBelowItsRate() {
+        runScenario(fixture -> {
+            fixture.appendChunks(40);
+            int maxBytesPerSecond = 20_000;
+            var readBytes = new AtomicLong();
+            long startMillis = fixture.site.simulation.getTimeMillis();
+
+            fixture.site.runCommand("backup", host -> {
+                var source = new ForwardingObjectStore(host.openRetryingBucket("source0")) {
+                    @Override
+                    public Optional<ObjectContent> read(String key, ByteRange range) {
+                        Optional<ObjectContent> content = delegate.read(key, range);
+                        long elapsedMillis = fixture.site.simulation.getTimeMillis() - startMillis;
+                        assertThat(readBytes.addAndGet(
+                                        content.orElseThrow().bytes().readableBytes()))
+                                .isLessThanOrEqualTo(maxBytesPerSecond * (1000 + elapsedMillis) / 1000);
+                        return content;
+                    }
+                };
+                var copier = new ChunkCopier(
+                        fixture.cluster.openRepository(host).getIdentity().clusterId(),
+                        host.getEnvironment(),
+                        new CopySettings(1 << 30, 1 << 20, maxBytesPerSecond),
+                        new Progress());
+                copier.forEachChunk(
+                        List.copyOf(fixture.site.getObjects("source0").keySet()).stream()
+                                .filter(key -> key.contains("/segment/"))
+                                .map(key -> new ChunkReference(
+                                        ChunkKey.parse(key.substring("source0/".length()))
+                                                .orElseThrow(),
+                                        0)),
+                        chunk -> copier.verifyChunk(chunk.key(), source));
+                return copier;
+            });
+
+            assertThat(readBytes).hasValueGreaterThan(2L * maxBytesPerSecond);
         });
     }
 

@@ -1,6 +1,7 @@
 package io.epochstore.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -12,10 +13,16 @@ import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.repair.Decision;
 import io.epochstore.repair.RepairOptions;
 import io.epochstore.repair.fsck.FsckReport;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -159,6 +166,151 @@ class RepairedBackupTest {
             pruneEarlierBackups(site, Pruner.Sweep.NEVER);
             assertThat(site.findLeakedObjects()).isEmpty();
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true", "2, false", "3, true", "4, false", "5, true", "6, false", "7, true"})
+    void backupBeforeARepairStaysAndIsPromotedBesideTheChunksOfThatRepair(long seed, boolean interruptsLaterBackup) {
+        TestSite.runScenario(seed, site -> {
+            TestCluster cluster = TestCluster.format(site, 1, 1);
+            var segment = new RecordedSegment(site, cluster, 0, "truck");
+            appendChunks(cluster, segment, 1);
+            Backup intact = cluster.createBackup();
+            cluster.killOwners();
+            site.sleep(Duration.ofSeconds(1));
+            Map<String, byte[]> objects = site.getObjects("source0/c0");
+            objects.get(findLatestKey(objects, "/segment/"))[9] ^= 1;
+            cluster.runRepair(RepairOptions.DEFAULT);
+            commitDecision(cluster, new Decision.Release(/* discardsLostAndFound= */ true));
+            new RecordedSegment(site, cluster, 0, "later").appendBytes(100);
+            if (interruptsLaterBackup) {
+                site.store.setFaultInjector(request ->
+                        request.key().contains("/manifests/") && request.operation() == StoreRequest.Operation.CREATE
+                                ? new StoreFault.Fail(ObjectStoreException.Kind.REJECTED)
+                                : new StoreFault.None());
+                assertThatThrownBy(cluster::createBackup).isInstanceOf(ObjectStoreException.class);
+            } else {
+                cluster.createBackup();
+                cluster.createBackup();
+                assertThat(site.pruneUnprotectedBackups()).isEqualTo(Map.of(1L, PruneGuard.Reason.DAMAGE));
+            }
+
+            var promoted = new TestCluster(
+                    site, site.runCommand("promote", host -> host.promoteBackup(intact, List.of("log"))));
+
+            segment.verifyRestored(promoted, intact);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void replicaIsPromotedAfterARepairOfLostRowsInOneContainer(long seed) {
+        TestSite.runScenario(seed, site -> {
+            TestCluster cluster = TestCluster.format(site, 2, 1);
+            appendChunks(cluster, new RecordedSegment(site, cluster, 0, "damaged"), 2);
+            var other = new RecordedSegment(site, cluster, 1, "other");
+            other.appendBytes(50_000);
+            cluster.createBackup();
+            removeObjects(site, cluster, key -> key.matches("source0/c0/.*/table/.*"));
+            cluster.runRepair(RepairOptions.DEFAULT);
+            Backup backup = cluster.createBackup();
+
+            var promoted =
+                    new TestCluster(site, site.runCommand("promote", host -> host.promoteBackup(backup, List.of())));
+
+            other.verifyRestored(promoted, backup);
+            assertThat(promoted.runFsck().lostAndFound())
+                    .isNotEmpty()
+                    .isEqualTo(cluster.runFsck().lostAndFound());
+            assertThat(site.verifyBackups()).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void backupBetweenTheRetirementOfALostBucketAndItsRepairIsRestorable(long seed) {
+        TestSite.runScenario(seed, site -> {
+            TestCluster cluster = TestCluster.format(site, 1, 1);
+            cluster.addBuckets(BucketRecord.Role.CHUNK, List.of("added"));
+            var segment = new RecordedSegment(site, cluster, 0, "truck");
+            appendChunks(cluster, segment, 20);
+            assertThat(site.getObjects("added").keySet()).anyMatch(key -> key.contains("/segment/"));
+            cluster.createBackup();
+            // The owner keeps the bucket, so the container serves wherever its journal is.
+            Backup backup = site.runCommand(
+                    "backup",
+                    host -> new BackupCreator(
+                                    host.openRepository(),
+                                    new SourceWithRetiredBuckets(cluster.connect(host)),
+                                    TestSite.SMALL_PARTS,
+                                    PinSettings.ofTimeout(Duration.ofMinutes(1)),
+                                    new Progress())
+                            .createBackup());
+
+            assertThat(backup.addedChunkBuckets()).containsExactly(1);
+            segment.verifyRestored(
+                    new TestCluster(site, site.runCommand("promote", host -> host.promoteBackup(backup, List.of()))),
+                    backup);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void damagedExtentInALogBucketIsRepairedInARestoredClusterWithoutOne(long seed) {
+        TestSite.runScenario(seed, site -> {
+            TestCluster cluster = TestCluster.format(site, 1, 1);
+            cluster.addBuckets(BucketRecord.Role.LOG, List.of("log"));
+            var segment = new RecordedSegment(site, cluster, 0, "truck");
+            site.sleep(Duration.ofMinutes(1));
+            segment.appendBytes(900);
+            cluster.killOwners();
+            site.sleep(Duration.ofSeconds(1));
+            byte[] chunk =
+                    Collections.max(site.getObjects("log/c0").values(), Comparator.comparingInt(bytes -> bytes.length));
+            chunk[chunk.length - 300] ^= 1;
+            Backup backup = cluster.createBackup();
+            assertThat(backup.damagedChunkCount()).isOne();
+
+            TestCluster restored = restoreBackup(site, backup);
+
+            assertThat(site.getObjects("target").values()).anyMatch(bytes -> Arrays.equals(bytes, chunk));
+            assertThat(restored.runFsck().problems()).isNotEmpty();
+            assertThat(restored.runRepair(RepairOptions.DEFAULT)).isNotEmpty();
+            restored.allowTakeover();
+            assertThat(restored.createBackup().damagedChunkCount()).isZero();
+        });
+    }
+
+    /** Reports all added buckets as retired. */
+    private record SourceWithRetiredBuckets(SourceCluster source) implements SourceCluster {
+        @Override
+        public byte[] createPin(int containerId, long pinId, Duration timeout, String reason) {
+            return source.createPin(containerId, pinId, timeout, reason);
+        }
+
+        @Override
+        public boolean renewPin(int containerId, long pinId) {
+            return source.renewPin(containerId, pinId);
+        }
+
+        @Override
+        public void releasePin(int containerId, long pinId) {
+            source.releasePin(containerId, pinId);
+        }
+
+        @Override
+        public ObjectStore getObjects() {
+            return source.getObjects();
+        }
+
+        @Override
+        public BucketRecord readBuckets() {
+            BucketRecord buckets = source.readBuckets();
+            return new BucketRecord(
+                    buckets.number() + 1,
+                    buckets.formatBucketCount(),
+                    Lists.transform(buckets.addedBuckets(), bucket -> bucket.withState(BucketRecord.State.RETIRED)));
+        }
     }
 
     private static void appendChunks(TestCluster cluster, RecordedSegment segment, int chunkCount) {

@@ -69,6 +69,7 @@ final class TestCluster {
     private final ClusterRecord cluster;
     private final ContainerConfig config;
     private final Map<Integer, List<Owner>> ownersByContainer = new TreeMap<>();
+    private boolean isTakeoverAllowed;
 
     private record Owner(Host host, Container container) {
         boolean isAlive() {
@@ -137,16 +138,15 @@ final class TestCluster {
     }
 
     void addBuckets(BucketRecord.Role role, List<String> names) {
-        site.runCommand(
-                "operator",
-                host -> new BucketEditor(
-                                cluster,
-                                cluster.bucketNames().stream()
-                                        .map(host::openRetryingBucket)
-                                        .toList(),
-                                host::openBucket,
-                                host.getEnvironment())
-                        .changeBuckets(role, names, List.of()));
+        site.runCommand("operator", host -> openEditor(host).changeBuckets(role, names, List.of()));
+    }
+
+    private BucketEditor openEditor(Host host) {
+        return new BucketEditor(
+                cluster,
+                cluster.bucketNames().stream().map(host::openRetryingBucket).toList(),
+                host::openBucket,
+                host.getEnvironment());
     }
 
     /** Takes the container over on a new node. */
@@ -243,8 +243,16 @@ final class TestCluster {
     }
 
     Backup createBackup(Host host, CopySettings settings, PinSettings pinSettings, Progress progress) {
-        Repository repository = openRepository(host);
-        return new BackupCreator(repository, connect(host), settings, pinSettings, progress).createBackup();
+        var creator = new BackupCreator(openRepository(host), connect(host), settings, pinSettings, progress);
+        if (isTakeoverAllowed) {
+            creator.allowTakeover();
+        }
+        return creator.createBackup();
+    }
+
+    /** Lets this cluster's backups follow those of its original or of a copy. */
+    void allowTakeover() {
+        isTakeoverAllowed = true;
     }
 
     Backup createBackup() {

@@ -166,6 +166,19 @@ final class TestSite {
                 .toList();
     }
 
+    /** Prunes all backups but the latest and the protected ones, and returns the latter. */
+    Map<Long, PruneGuard.Reason> pruneUnprotectedBackups() {
+        return runCommand("prune", host -> {
+            Repository repository = host.openRepository();
+            var guard = new PruneGuard(repository);
+            new Pruner(repository)
+                    .pruneBackups(
+                            backups -> guard.selectDroppable(backups, backups.subList(0, backups.size() - 1)),
+                            Pruner.Sweep.IF_NEEDED);
+            return guard.getReasonsByBackupId();
+        });
+    }
+
     void sleep(Duration duration) {
         environment.scheduler().sleep(duration);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import com.sun.net.httpserver.HttpServer;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.client.AttributeUpdate;
 import io.epochstore.client.ClientConfig;
@@ -13,6 +14,9 @@ import io.epochstore.client.SegmentInfo;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.objectstore.s3.StoreUri;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -42,6 +46,7 @@ class BackupEndToEndTest {
 
             runCommand(ExitCodes.NOT_FOUND, "backup", "list", repository);
             runCommand(ExitCodes.INVALID_INPUT, "backup", "create", "--repository=" + root, store, server);
+            verifyArchivingBucketIsRefused(store, server);
             assertThat(runCommand(0, "backup", "create", repository, store, server))
                     .startsWith("Created backup 1 ");
             runCommand(0, "container", "compact", "--all", server);
@@ -111,9 +116,14 @@ class BackupEndToEndTest {
                 assertThat(client.getAdmin().getTopology().join().getRetentionPaused())
                         .isTrue();
             }
-            assertThat(runCommand(0, "backup", "create", repository, "--store=" + target, server))
+            runCommand(ExitCodes.CONFLICT, "backup", "create", repository, "--store=" + target, server);
+            assertThat(runCommand(0, "backup", "create", "--take-over", repository, "--store=" + target, server))
                     .startsWith("Created backup 3 ");
             runCommand(0, "backup", "verify", repository);
+            assertThat(runCommand(0, "backup", "prune", "--keep-last=1", repository))
+                    .contains("Dropped the backups []", "Backup 2 stays without --force");
+            assertThat(runCommand(0, "backup", "prune", "--keep-last=1", "--force", repository, "--json"))
+                    .contains("\"droppedBackupIds\":[2]");
 
             CompletableFuture<String> follower = CompletableFuture.supplyAsync(
                     () -> runCommand(
@@ -142,6 +152,31 @@ class BackupEndToEndTest {
             runCommand(0, "pin", "release", "1", server);
             runCommand(0, "container", "audit", "--all", server);
             runCommand(0, "fsck", "--store=" + promotedStore);
+        }
+    }
+
+    /** The bucket has no other request that succeeds, so only the rule explains the exit code. */
+    private static void verifyArchivingBucketIsRefused(String store, String server) throws IOException {
+        HttpServer bucket = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        bucket.createContext("/", exchange -> {
+            try (exchange) {
+                boolean readsRules = exchange.getRequestURI().toString().contains("?lifecycle");
+                byte[] body = (readsRules
+                                ? "<LifecycleConfiguration><Rule><ID>archive</ID><Status>Enabled</Status><Transition><Days>30</Days>"
+                                        + "<StorageClass>DEEP_ARCHIVE</StorageClass></Transition></Rule></LifecycleConfiguration>"
+                                : "<Error><Code>InternalError</Code></Error>")
+                        .getBytes(StandardCharsets.UTF_8);
+                exchange.sendResponseHeaders(readsRules ? 200 : 500, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+        bucket.start();
+        try {
+            String repository = "--repository=s3://archive?region=us-east-1&endpoint=http://127.0.0.1:"
+                    + bucket.getAddress().getPort();
+            runCommand(ExitCodes.INVALID_INPUT, "backup", "create", repository, store, server);
+        } finally {
+            bucket.stop(0);
         }
     }
 }

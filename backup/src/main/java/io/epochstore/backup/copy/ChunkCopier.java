@@ -179,17 +179,28 @@ public final class ChunkCopier {
     }
 
     private LoadedChunk loadChunk(ChunkKey key, ObjectStore source) {
-        ObjectContent firstPart = readPart(key, source, 0);
-        var parts =
-                new ByteBuf[Math.toIntExact(Math.max(1, Math.ceilDiv(firstPart.objectSize(), settings.partBytes())))];
+        // Only the first response has the size, so that read is charged afterwards. Those of all tasks fit in one
+        // second.
+        int firstPartBytes = settings.maxBytesPerSecond() == 0
+                ? settings.partBytes()
+                : Math.clamp(settings.maxBytesPerSecond() / MAX_CONCURRENT_CHUNKS, 1, settings.partBytes());
+        ObjectContent firstPart = readPart(key, source, 0, firstPartBytes);
+        long remainingBytes = Math.max(0, firstPart.objectSize() - firstPartBytes);
+        var parts = new ByteBuf[1 + Math.toIntExact(Math.ceilDiv(remainingBytes, settings.partBytes()))];
         parts[0] = firstPart.bytes();
         try {
+            limitRate(firstPart.bytes().readableBytes());
             Parallel.forEach(
                     scheduler,
                     "read-part",
                     MAX_CONCURRENT_PARTS,
                     IntStream.range(1, parts.length).boxed().toList(),
-                    index -> parts[index] = readPart(key, source, index).bytes());
+                    index -> {
+                        long offset = firstPartBytes + (index - 1L) * settings.partBytes();
+                        int length = (int) Math.min(settings.partBytes(), firstPart.objectSize() - offset);
+                        limitRate(length);
+                        parts[index] = readPart(key, source, offset, length).bytes();
+                    });
         } catch (RuntimeException failure) {
             Arrays.stream(parts).filter(Objects::nonNull).forEach(ByteBuf::release);
             throw failure;
@@ -197,12 +208,9 @@ public final class ChunkCopier {
         return new LoadedChunk(key, Unpooled.wrappedBuffer(Integer.MAX_VALUE, parts));
     }
 
-    private ObjectContent readPart(ChunkKey key, ObjectStore source, int index) {
-        ObjectContent part = source.read(
-                        key.format(), ByteRange.of((long) index * settings.partBytes(), settings.partBytes()))
+    private static ObjectContent readPart(ChunkKey key, ObjectStore source, long offset, int length) {
+        return source.read(key.format(), ByteRange.of(offset, length))
                 .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "the version references it"));
-        limitRate(part.bytes().readableBytes());
-        return part;
     }
 
     private void limitRate(int sizeBytes) {

@@ -70,6 +70,15 @@ public final class StoredVersion {
         return manifest.version().isReferenced(key, rows);
     }
 
+    /** Returns whether a restore writes a chunk of this version to the source's bucket {@code bucketIndex}. Scans the version. */
+    public boolean hasChunkOf(int bucketIndex) {
+        Set<ChunkKey> damagedKeys = Set.copyOf(manifest.damagedKeys());
+        return manifest.lostAndFoundKeys().stream().anyMatch(key -> key.bucket() == bucketIndex)
+                || scanChunks()
+                        .map(ChunkReference::key)
+                        .anyMatch(key -> key.bucket() == bucketIndex && !damagedKeys.contains(key));
+    }
+
     /** Scans the segments whose names start with {@code namePrefix}, in the order of their names. */
     public Stream<SegmentRow> scanSegments(String namePrefix) {
         return rows.scanSegmentNames(namePrefix, "")

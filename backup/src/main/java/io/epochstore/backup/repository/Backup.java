@@ -12,7 +12,7 @@ import java.util.List;
  * @param attemptNumber the number of the catalog that registered its attempt, which also names its manifests
  * @param baseNumber the number of the catalog that its attempt read before it pinned
  * @param startTimeMillis it holds every operation that was acknowledged before this time
- * @param addedChunkBuckets the ascending indexes of the source's added chunk buckets that were in use
+ * @param addedChunkBuckets the ascending indexes of the source's added chunk buckets that were in use, or of which it has a chunk
  * @param addedChunkCount the chunks that the previous backup lacks, whose size is {@code addedBytes}
  * @param damagedChunkCount the referenced chunks of which the source had no intact copy
  */

@@ -64,6 +64,11 @@ public record Catalog(
         return createSuccessor(backups, dropped, Stream.concat(attemptNumbers.stream(), Stream.of(number + 1)), 0);
     }
 
+    /** Returns an equal successor, which makes every concurrent change start again. */
+    public Catalog incrementNumber() {
+        return createSuccessor(backups, dropped, attemptNumbers.stream(), 0);
+    }
+
     public Catalog addBackup(Backup backup) {
         return createSuccessor(
                 Stream.concat(backups.stream(), Stream.of(backup)).toList(),

@@ -41,6 +41,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +55,11 @@ public final class Repository {
     private static final String CATALOG_PREFIX = "catalog/V";
     private static final String MANIFEST_PREFIX = "manifests/";
     private static final String CHUNK_PREFIX = "chunks/";
+    private static final String HISTORY_PREFIX = "histories/c";
+    private static final String READER_PREFIX = "readers/";
+    private static final Pattern HISTORY_PATTERN = Pattern.compile(HISTORY_PREFIX + "[0-9]+/E([0-9]{1,19})");
+    private static final Pattern READER_PATTERN =
+            Pattern.compile(READER_PREFIX + "B([0-9]{1,18})/([0-9a-f]+)/T([0-9]{1,18})");
     private static final Pattern MANIFEST_PATTERN = Pattern.compile(MANIFEST_PREFIX + "A([0-9]{1,9})/c[0-9]+");
     private static final Pattern CHUNK_PATTERN =
             Pattern.compile(CHUNK_PREFIX + "G([0-9]{1,9})/(?:damaged/)?b[0-9]+/(.+)");
@@ -83,6 +89,13 @@ public final class Repository {
 
     /** A listed manifest. */
     public record StoredManifest(String path, int attemptNumber) {}
+
+    /** A command that reads the backup {@code backupId}, which a prune keeps until {@code expiryTimeMillis}. */
+    public record ReaderMarker(long backupId, String readerId, long expiryTimeMillis) {
+        public String formatPath() {
+            return READER_PREFIX + "B" + backupId + "/" + readerId + "/T" + expiryTimeMillis;
+        }
+    }
 
     private Repository(ObjectStore bucket, Identity identity, Environment environment) {
         this.bucket = bucket;
@@ -239,6 +252,32 @@ public final class Repository {
 
     public static String formatManifestKey(int attemptNumber, int containerId) {
         return MANIFEST_PREFIX + "A" + attemptNumber + "/c" + containerId;
+    }
+
+    /** Records that an attempt may upload chunks of the history {@code firstEpoch} of {@code containerId}. */
+    public void createHistoryMarker(int containerId, long firstEpoch) {
+        createMarker(HISTORY_PREFIX + containerId + "/E" + firstEpoch);
+    }
+
+    /** Returns the first epochs that {@link #createHistoryMarker} has recorded for {@code containerId}. */
+    public LongStream listHistoryEpochs(int containerId) {
+        return matchKeys(HISTORY_PREFIX + containerId + "/", HISTORY_PATTERN)
+                .mapToLong(path -> Long.parseLong(path.group(1)));
+    }
+
+    public void createReaderMarker(ReaderMarker marker) {
+        createMarker(marker.formatPath());
+    }
+
+    public List<ReaderMarker> listReaderMarkers() {
+        return matchKeys(READER_PREFIX, READER_PATTERN)
+                .map(path ->
+                        new ReaderMarker(Long.parseLong(path.group(1)), path.group(2), Long.parseLong(path.group(3))))
+                .toList();
+    }
+
+    private void createMarker(String path) {
+        bucket.create(path, Unpooled.wrappedBuffer(new byte[1]));
     }
 
     /** Returns the verified chunks of {@code generation}. */

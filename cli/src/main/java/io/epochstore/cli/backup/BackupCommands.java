@@ -8,7 +8,9 @@ import io.epochstore.backup.BackupCreator;
 import io.epochstore.backup.BackupVerifier;
 import io.epochstore.backup.Follower;
 import io.epochstore.backup.PinSettings;
+import io.epochstore.backup.PruneGuard;
 import io.epochstore.backup.Pruner;
+import io.epochstore.backup.ReaderLease;
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Repository;
@@ -46,6 +48,8 @@ import picocli.CommandLine.Spec;
 public final class BackupCommands {
     /** A process that was told to exit must not wait for an unreachable cluster, whose pins expire anyway. */
     private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration VERIFY_LEASE_TIMEOUT = Duration.ofMinutes(15);
 
     @Spec
     private CommandSpec spec;
@@ -98,6 +102,12 @@ public final class BackupCommands {
                             description =
                                     "How long the cluster keeps chunks for a backup that was killed or has lost contact.")
                     Duration pinTimeout,
+            @Option(
+                            names = "--take-over",
+                            description =
+                                    "Continue the repository of the cluster that this one replaces, whose backups are then refused.")
+                    boolean takeOver,
+            @Mixin BucketSafetyOption safety,
             @ArgGroup(exclusive = false, heading = "To keep a replica:%n") @Nullable FollowOptions follow,
             @Mixin CopyOptions copy,
             @Mixin ConnectionOptions connection,
@@ -112,6 +122,7 @@ public final class BackupCommands {
                     "--server is a node of cluster %s, but --store holds cluster %s",
                     servedId,
                     store.cluster().clusterId());
+            safety.verifyLifecycleRules(bucket);
             Repository repository = Repository.openOrCreate(
                     bucket.getRetryingStore(),
                     store.cluster(),
@@ -123,13 +134,16 @@ public final class BackupCommands {
                     copy.toSettings(),
                     PinSettings.ofTimeout(pinTimeout),
                     copy.getProgress());
+            if (takeOver) {
+                creator.allowTakeover();
+            }
             releasePinsOnExit(creator);
             if (follow == null) {
                 Backup backup = creator.createBackup();
                 printCreation(backup, printer);
                 throwIfDamaged(backup);
             } else {
-                var follower = new Follower(repository, creator);
+                var follower = new Follower(repository, creator, () -> safety.verifyLifecycleRules(bucket));
                 follow.followCluster(follower, backup -> {
                     printCreation(backup, printer);
                     // After a failed report, the status shows a higher lag or none.
@@ -191,12 +205,17 @@ public final class BackupCommands {
             @Mixin ResultPrinter printer) {
         repositoryOption.useRepository(repository -> {
             try (ClusterStore store = storeOption == null ? null : ClusterStore.open(storeOption, "backup");
+                    ReaderLease lease = ReaderLease.acquire(
+                            repository,
+                            () -> selection.selectBackup(repository),
+                            repository.getEnvironment().random().nextLong(),
+                            VERIFY_LEASE_TIMEOUT);
                     var _ = copy.startReporter()) {
                 Optional<ClusterStore> source = Optional.ofNullable(store);
                 source.map(ClusterStore::cluster).ifPresent(repository::verifyCluster);
                 BackupVerifier.Report report = new BackupVerifier(
                                 repository, source.map(ClusterStore::objects), copy.toSettings(), copy.getProgress())
-                        .verifyBackup(selection.selectBackup(repository));
+                        .verifyBackup(lease.getBackup());
                 printer.printResult(report, formatReport(report));
                 if (report.problemCount() > 0) {
                     throw new CommandFailedException(
@@ -216,30 +235,50 @@ public final class BackupCommands {
         options.validateOptions();
         repositoryOption.useRepository(repository -> {
             long nowMillis = repository.getEnvironment().clock().currentTimeMillis();
-            UnaryOperator<List<Backup>> selectObsolete = backups -> options.selectObsolete(backups, nowMillis);
+            var guard = new PruneGuard(repository);
+            UnaryOperator<List<Backup>> selectObsolete = backups -> {
+                List<Backup> obsolete = options.selectObsolete(backups, nowMillis);
+                return options.isForced() ? obsolete : guard.selectDroppable(backups, obsolete);
+            };
             if (options.isDryRun()) {
                 List<Long> backupIds = selectObsolete
                         .apply(repository.readCatalog().backups())
                         .stream()
                         .map(Backup::backupId)
                         .toList();
-                printer.printResult(Map.of("obsoleteBackupIds", backupIds), "Would drop the backups " + backupIds);
+                printer.printResult(
+                        ImmutableMap.of(
+                                "obsoleteBackupIds", backupIds, "protectedBackups", guard.getReasonsByBackupId()),
+                        "Would drop the backups " + backupIds + formatProtectedBackups(guard));
                 return;
             }
             var pruner = new Pruner(repository);
             try (var _ = new ProgressReporter(spec, () -> pruner.getDeletedChunkCount() + " chunks deleted")) {
                 Pruner.Result result = pruner.pruneBackups(selectObsolete, options.getSweep());
+                guard.deleteExpiredMarkers();
                 printer.printResult(
-                        result,
-                        "Dropped the backups %s, and deleted %s chunks%s"
+                        ImmutableMap.of(
+                                "droppedBackupIds", result.droppedBackupIds(),
+                                "deletedChunkCount", result.deletedChunkCount(),
+                                "sweepPending", result.sweepPending(),
+                                "protectedBackups", guard.getReasonsByBackupId()),
+                        "Dropped the backups %s, and deleted %s chunks%s%s"
                                 .formatted(
                                         result.droppedBackupIds(),
                                         result.deletedChunkCount(),
+                                        formatProtectedBackups(guard),
                                         result.sweepPending()
                                                 ? "\nThe uploads of a running or interrupted backup stay until a prune after the next complete backup"
                                                 : ""));
             }
         });
+    }
+
+    private static String formatProtectedBackups(PruneGuard guard) {
+        return guard.getReasonsByBackupId().entrySet().stream()
+                .map(entry -> "\nBackup %s stays without --force: %s"
+                        .formatted(entry.getKey(), entry.getValue().getDescription()))
+                .collect(Collectors.joining());
     }
 
     static void throwIfDamaged(Backup backup) {

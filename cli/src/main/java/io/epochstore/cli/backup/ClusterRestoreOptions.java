@@ -91,8 +91,12 @@ final class ClusterRestoreOptions {
                         printer,
                         target -> {
                             var restore = new ClusterRestore(repository, target, copy.toSettings(), copy.getProgress());
-                            return restore.restoreBackup(
-                                    selection.selectBackup(repository, restore.findBegunBackupId()));
+                            return LeasedRestore.runRestore(
+                                    repository,
+                                    () -> selection.selectBackup(repository, restore.findBegunBackupId()),
+                                    parseUris(formatUris).toString(),
+                                    copy.getProgress(),
+                                    restore::restoreBackup);
                         });
             }
         }

@@ -66,7 +66,7 @@ final class FollowOptions {
                 try (exchange) {
                     byte[] body = String.format(
                                     Locale.ROOT, """
-                                    # HELP epochstore_backup_lag_seconds The time since the start of the latest complete backup
+                                    # HELP epochstore_backup_lag_seconds The time since the start of the latest complete backup without damage
                                     # TYPE epochstore_backup_lag_seconds gauge
                                     epochstore_backup_lag_seconds %.3f
                                     """, follower.getLag().toMillis() / 1e3)

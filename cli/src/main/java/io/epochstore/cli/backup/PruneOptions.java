@@ -33,6 +33,12 @@ final class PruneOptions {
             description = "List the whole repository for leaked objects, even if no backup was interrupted.")
     private boolean sweep;
 
+    @Option(
+            names = "--force",
+            description =
+                    "Also drop a backup that is being read, or that may have the only copy of held, damaged or lost bytes.")
+    private boolean force;
+
     @Option(names = "--dry-run", description = "Only print the backups that would be dropped.")
     private boolean dryRun;
 
@@ -42,6 +48,10 @@ final class PruneOptions {
 
     Pruner.Sweep getSweep() {
         return sweep ? Pruner.Sweep.ALWAYS : Pruner.Sweep.IF_NEEDED;
+    }
+
+    boolean isForced() {
+        return force;
     }
 
     boolean isDryRun() {

@@ -2,6 +2,7 @@ package io.epochstore.cli.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.backup.repository.Repository;
 import io.epochstore.cli.client.ConnectionOptions;
 import io.epochstore.cli.config.BucketSafetyOption;
 import io.epochstore.cli.output.ResultPrinter;
@@ -51,8 +52,20 @@ public final class RestoreCommand implements Runnable {
             if (cluster != null) {
                 cluster.restoreCluster(repository, repositoryOption.parseUri(), selection, safety, copy, printer);
             } else if (segments != null) {
-                segments.restoreSegments(repository, selection.selectBackup(repository), connection, copy, printer);
+                restoreSegments(repository, segments);
             }
         });
+    }
+
+    private void restoreSegments(Repository repository, SegmentRestoreOptions options) {
+        var _ = LeasedRestore.runRestore(
+                repository,
+                () -> selection.selectBackup(repository),
+                options.describeTarget(),
+                copy.getProgress(),
+                backup -> {
+                    options.restoreSegments(repository, backup, connection, copy, printer);
+                    return backup;
+                });
     }
 }

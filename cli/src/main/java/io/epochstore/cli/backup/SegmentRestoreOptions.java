@@ -121,6 +121,10 @@ final class SegmentRestoreOptions {
         return row.build();
     }
 
+    String describeTarget() {
+        return names + " as " + newName;
+    }
+
     private static Optional<Source> findSegment(Repository repository, Backup backup, String name) {
         StoredVersion version = StoredVersion.read(
                 repository,

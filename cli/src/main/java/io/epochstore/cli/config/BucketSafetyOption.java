@@ -71,7 +71,7 @@ public final class BucketSafetyOption {
     }
 
     /** Throws if a bucket of {@code stores} has a rule that expires or archives live objects. Blocks. */
-    void verifyLifecycleRules(S3Stores stores) {
+    public void verifyLifecycleRules(S3Stores stores) {
         if (!unsafeBucketAccepted) {
             verifyFindings(stores.findExpiringRules());
             verifyFindings(stores.findArchiveTiers(storageClass));

@@ -88,6 +88,7 @@ class KafkaRestoreTest {
             runCommand(
                     "backup",
                     "create",
+                    "--take-over",
                     repository,
                     "--store=" + store.appendPrefix("restored/"),
                     "--server=" + address);

@@ -92,6 +92,10 @@ public record ExtentRow(
         return position == LOST_POSITION;
     }
 
+    public ExtentRow withChunk(ChunkKey newChunk) {
+        return new ExtentRow(segmentId, startOffset, length, newChunk, position, timeIndex, encoding);
+    }
+
     /** Returns whether this extent references a log chunk. */
     public boolean isInLog() {
         return !isLost() && chunk instanceof LogKey;

@@ -1,0 +1,182 @@
+package io.epochstore.backup;
+
+import io.epochstore.backup.copy.StoredVersion;
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Manifest;
+import io.epochstore.backup.repository.Repository;
+import io.epochstore.backup.repository.Repository.ReaderMarker;
+import io.epochstore.core.api.SegmentRule;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.metadata.ExtentRow;
+import io.epochstore.core.format.metadata.RuleSet;
+import io.epochstore.core.format.metadata.SegmentRow;
+import io.epochstore.runtime.Parallel;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Removes from the selection of a prune the backups that are being read, or have the only copy of needed bytes. One task uses it; methods block. */
+public final class PruneGuard {
+    /** Why a selected backup stays. */
+    public enum Reason {
+        DAMAGE("later backups have damaged or lost bytes that it may have intact"),
+        HOLD("it has bytes under a legal hold that later backups lack"),
+        DISCONTINUITY("later backups follow a restore or a repair of lost rows, and may lack its segments"),
+        UNREADABLE("it cannot be compared with later backups; run 'epochstore backup verify'"),
+        READER("a restore or verification reads it, or was interrupted");
+
+        private final String description;
+
+        Reason(String description) {
+            this.description = description;
+        }
+
+        public String getDescription() {
+            return description;
+        }
+    }
+
+    private final Repository repository;
+    private final SortedMap<Long, Reason> reasonsByBackupId = new TreeMap<>();
+
+    /** By backup and successor, so that a prune which repeats its selection can finish between the catalogs of a follower. */
+    private final Map<List<Backup>, Optional<Reason>> comparisons = new HashMap<>();
+
+    public PruneGuard(Repository repository) {
+        this.repository = repository;
+    }
+
+    /** Returns the backups that the last {@link #selectDroppable} has kept. */
+    public SortedMap<Long, Reason> getReasonsByBackupId() {
+        return reasonsByBackupId;
+    }
+
+    /** Returns those of {@code obsolete} that may leave {@code backups}. See {@link ReaderLease} for when to call it. */
+    public List<Backup> selectDroppable(List<Backup> backups, List<Backup> obsolete) {
+        reasonsByBackupId.clear();
+        if (obsolete.isEmpty()) {
+            return obsolete;
+        }
+        long nowMillis = repository.getEnvironment().clock().currentTimeMillis();
+        Set<Long> leasedIds = repository.listReaderMarkers().stream()
+                .filter(marker -> marker.expiryTimeMillis() > nowMillis)
+                .map(ReaderMarker::backupId)
+                .collect(Collectors.toSet());
+        Set<Backup> selected = Set.copyOf(obsolete);
+        List<Backup> droppable = new ArrayList<>();
+        Backup successor = backups.getLast();
+        for (Backup backup : backups.reversed()) {
+            if (selected.contains(backup)) {
+                Optional<Reason> reason = leasedIds.contains(backup.backupId())
+                        ? Optional.of(Reason.READER)
+                        : comparisons.computeIfAbsent(
+                                List.of(backup, successor),
+                                pair -> findReason(backup, pair.getLast(), backups.getLast()));
+                if (reason.isEmpty()) {
+                    droppable.add(backup);
+                    continue;
+                }
+                reasonsByBackupId.put(backup.backupId(), reason.get());
+            }
+            successor = backup;
+        }
+        return droppable.reversed();
+    }
+
+    /** Deletes the markers that killed readers have left. */
+    public void deleteExpiredMarkers() {
+        long nowMillis = repository.getEnvironment().clock().currentTimeMillis();
+        repository.deleteObjects(repository.listReaderMarkers().stream()
+                .filter(marker -> marker.expiryTimeMillis() <= nowMillis)
+                .map(ReaderMarker::formatPath)
+                .toList());
+    }
+
+    /** {@code successor} is the next backup that stays. It is in turn compared with its own before it is dropped. */
+    private Optional<Reason> findReason(Backup backup, Backup successor, Backup latest) {
+        return Parallel.map(
+                        repository.getEnvironment().scheduler(),
+                        "compare-container",
+                        BackupCreator.MAX_CONCURRENT_CONTAINERS,
+                        repository.listContainerIds(),
+                        containerId -> findReason(backup, successor, latest, containerId))
+                .stream()
+                .flatMap(Optional::stream)
+                .min(Comparator.naturalOrder());
+    }
+
+    private Optional<Reason> findReason(Backup backup, Backup successor, Backup latest, int containerId) {
+        try {
+            StoredVersion version = StoredVersion.read(repository, backup, containerId);
+            StoredVersion next = StoredVersion.read(repository, successor, containerId);
+            if (hasNewDamage(version, next)) {
+                return Optional.of(Reason.DAMAGE);
+            }
+            if (isDiscontinued(version.getManifest(), next.getManifest())) {
+                return Optional.of(Reason.DISCONTINUITY);
+            }
+            return hasOnlyHeldCopy(version, next, StoredVersion.read(repository, latest, containerId))
+                    ? Optional.of(Reason.HOLD)
+                    : Optional.empty();
+        } catch (CorruptObjectException _) {
+            return Optional.of(Reason.UNREADABLE);
+        }
+    }
+
+    private static boolean isDiscontinued(Manifest manifest, Manifest next) {
+        return manifest.generation() != next.generation()
+                && (manifest.historyEpoch() != next.historyEpoch()
+                        || manifest.version().compareTo(next.version()) > 0);
+    }
+
+    /** Only a repair declares an extent lost, and it starts a history. */
+    private static boolean hasNewDamage(StoredVersion version, StoredVersion next) {
+        Manifest manifest = version.getManifest();
+        return !Set.copyOf(manifest.damagedKeys())
+                        .containsAll(next.getManifest().damagedKeys())
+                || (manifest.historyEpoch() != next.getManifest().historyEpoch()
+                        && next.scanExtents(0, 0)
+                                .filter(ExtentRow::isLost)
+                                .anyMatch(lost -> hasIntactBytes(version, lost)));
+    }
+
+    private static boolean hasIntactBytes(StoredVersion version, ExtentRow range) {
+        return version.getRows()
+                .scanExtents(range.segmentId(), range.startOffset())
+                .takeWhile(extent -> extent.startOffset() < range.getEndOffset())
+                .anyMatch(extent -> !extent.isDamaged()
+                        && !version.getManifest().damagedKeys().contains(extent.chunk()));
+    }
+
+    /** A hold that {@code version} already has under the same id has prevented every removal since. */
+    private static boolean hasOnlyHeldCopy(StoredVersion version, StoredVersion next, StoredVersion latest) {
+        RuleSet rules = latest.getRows().loadRules();
+        List<Map.Entry<Long, SegmentRule>> holds = rules.getRulesById().entrySet().stream()
+                .filter(entry -> entry.getValue() instanceof SegmentRule.Hold)
+                .toList();
+        if (holds.isEmpty()
+                || version.getRows().loadRules().getRulesById().entrySet().containsAll(holds)) {
+            return false;
+        }
+        return version.getRows()
+                .scanSegments(0)
+                .filter(segment -> !segment.isPurged() && rules.isHeld(segment.name()))
+                .anyMatch(segment -> next.getRows()
+                        .getSegment(segment.segmentId())
+                        .filter(later -> containsBytes(later, segment))
+                        .isEmpty());
+    }
+
+    private static boolean containsBytes(SegmentRow later, SegmentRow segment) {
+        return !later.isPurged()
+                && (later.getStoredStartOffset() <= segment.getStoredStartOffset()
+                        || segment.getStoredStartOffset() == segment.length());
+    }
+}

@@ -1,0 +1,122 @@
+package io.epochstore.backup;
+
+import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Repository;
+import io.epochstore.backup.repository.Repository.ReaderMarker;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.runtime.Scheduler;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps {@link PruneGuard} from dropping a backup that a command reads. One task uses it; methods block.
+ *
+ * <p>The reader creates a marker, and then a catalog. A prune lists the markers between its read of a catalog and its creation of the
+ * next, so it either finds the marker, or drops the backup before the reader starts.
+ */
+public final class ReaderLease implements AutoCloseable {
+    private static final int RENEWALS_PER_TIMEOUT = 4;
+
+    private final Repository repository;
+    private final Scheduler scheduler;
+    private final Backup backup;
+    private final String readerId;
+    private final Duration timeout;
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    private CompletableFuture<Void> renewals = CompletableFuture.completedFuture(null);
+    private boolean isMarkerKept;
+
+    private ReaderLease(Repository repository, Backup backup, long readerId, Duration timeout) {
+        this.repository = repository;
+        this.backup = backup;
+        this.readerId = Long.toHexString(readerId);
+        this.timeout = timeout;
+        scheduler = repository.getEnvironment().scheduler();
+    }
+
+    /**
+     * Leases the result of {@code selectBackup}, and calls it again if that was just dropped. Only warns if the repository refuses writes.
+     *
+     * @param readerId equal for the runs that continue each other, so that the last one removes the markers of all
+     * @param timeout how long the lease outlasts a process that is killed
+     */
+    public static ReaderLease acquire(
+            Repository repository, Supplier<Backup> selectBackup, long readerId, Duration timeout) {
+        while (true) {
+            var lease = new ReaderLease(repository, selectBackup.get(), readerId, timeout);
+            if (lease.tryRegister()) {
+                return lease;
+            }
+            lease.close();
+        }
+    }
+
+    public Backup getBackup() {
+        return backup;
+    }
+
+    /** Makes {@link #close} leave the lease until its timeout, for a command that is to be run again. */
+    public void keepUntilTimeout() {
+        isMarkerKept = true;
+    }
+
+    @Override
+    public void close() {
+        closed.complete(null);
+        scheduler.awaitCompletion(renewals);
+        if (!isMarkerKept) {
+            warnOnFailure(() -> deleteMarkersBefore(Long.MAX_VALUE));
+        }
+    }
+
+    /** Returns false if the backup has been dropped. */
+    private boolean tryRegister() {
+        warnOnFailure(() -> {
+            renewMarker();
+            var _ = repository.updateCatalog(
+                    catalog -> catalog.isPromoted() ? Optional.empty() : Optional.of(catalog.incrementNumber()));
+        });
+        if (!repository.readIntactCatalog().backups().contains(backup)) {
+            return false;
+        }
+        renewals = scheduler.forkAction("renew-reader", () -> {
+            while (!scheduler.awaitCompletion(closed, timeout.dividedBy(RENEWALS_PER_TIMEOUT))) {
+                warnOnFailure(this::renewMarker);
+            }
+        });
+        return true;
+    }
+
+    /** The previous marker stays until it expires, since a listing could otherwise miss both. */
+    private void renewMarker() {
+        long nowMillis = repository.getEnvironment().clock().currentTimeMillis();
+        repository.createReaderMarker(new ReaderMarker(backup.backupId(), readerId, nowMillis + timeout.toMillis()));
+        deleteMarkersBefore(nowMillis);
+    }
+
+    private void deleteMarkersBefore(long expiryTimeMillis) {
+        repository.deleteObjects(repository.listReaderMarkers().stream()
+                .filter(marker -> marker.backupId() == backup.backupId()
+                        && marker.readerId().equals(readerId)
+                        && marker.expiryTimeMillis() < expiryTimeMillis)
+                .map(ReaderMarker::formatPath)
+                .toList());
+    }
+
+    /** A restore must work with read-only credentials, and with a corrupt last catalog. */
+    private void warnOnFailure(Runnable update) {
+        try {
+            update.run();
+        } catch (ObjectStoreException | CorruptObjectException failure) {
+            LoggerFactory.getLogger(ReaderLease.class)
+                    .warn(
+                            "Cannot update the lease that keeps a prune from dropping backup {}: {}",
+                            backup.backupId(),
+                            failure.getMessage());
+        }
+    }
+}
