@@ -16,6 +16,7 @@ whatever a client abandons is freed or shared. Sizes are for a default node.
 | Groups: records, timers, joins, compiled patterns | Members and offsets | Unloading | 1/16 |
 | Waits for a group's load or commit | Requests, during a stall | After 20 s | The request's charge |
 | Confirmation of a group | Nothing: one runs, one is queued | The query ends | Its group's base size |
+| Description or offsets of a group | Its members or offsets | The response is encoded | `calls`, before the query waits |
 | Cached topics | Topics | Eviction | 1/128 |
 | Response that lists all topics | Topics and partitions | It is encoded | 1/32; one alone up to 1/8 |
 | List and image of all topics | Topics | Replaced by the next | None; one of each on a node |
@@ -24,7 +25,7 @@ whatever a client abandons is freed or shared. Sizes are for a default node.
 
 - The list and the image of all topics, at roughly 600 bytes a topic by estimate, since the number of topics has no limit.
 - A timed-out wait leaves a node of about 100 bytes on the future that it waited for, until the store answers.
-- The lag monitor copies the offsets of the loaded groups every 15 s, and a description of a group is charged only after its confirmation.
+- The lag monitor copies the offsets of the loaded groups every 15 s.
 - A listing holds its few KiB of `calls` while it waits for the shared read, which needs 4.6 MB of it.
 
 ## Options
@@ -39,3 +40,11 @@ whatever a client abandons is freed or shared. Sizes are for a default node.
 ## A wrong guess
 
 `KafkaMemoryTest` was thought to count errors of its set-up. In 25 runs that printed the counter, it was always 0, and [four failed](../bugs/bug-kafka-reserved-batch-refused.md) for two faults of the node.
+
+After both fixes, that test passed 42 of 42 runs on two cores, most of them beside a second copy of itself.
+
+## Many producers are still slow
+
+With 50 producers and 500 partitions, the median period's slowest acknowledgement took 16.6 s, on 2.3 cores. An index of each log header's name changes, and
+cached producer states in their encoded form, lowered that to 0.8 cores, but only to 14.3 s (one run each). In another run the append budget was full after 40 s, and the clients
+saturated the four cores that they shared with the node. Whether checkpoints or the processor limit it is unknown, so neither change was kept.

@@ -182,7 +182,11 @@ record GroupAdminHandler(BrokerContext context, Request request, GroupAccess acc
     }
 
     private <T> T queryGroup(String groupId, Function<GroupCoordinatorShard, T> query) {
-        return access.await(access.submitOperation(groupId, group -> group.executeQuery(query)));
+        return access.await(access.submitOperation(groupId, group -> {
+            // The description is held while the query waits for its confirmation.
+            request.chargeHeap(group.estimateDescriptionBytes());
+            return group.executeQuery(query);
+        }));
     }
 
     private <T> List<T> mapGroups(

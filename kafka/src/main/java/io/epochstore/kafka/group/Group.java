@@ -230,6 +230,11 @@ public final class Group {
         return log.getRecords().findOffset(groupId, partition);
     }
 
+    /** Returns about the heap of a description of the members. */
+    public long estimateDescriptionBytes() {
+        return 2 * log.getRecords().getMembershipBytes();
+    }
+
     /** Returns an upper bound on the number of offsets. */
     public int getRecordCount() {
         return log.getRecords().getRecordCount();

@@ -58,6 +58,10 @@ final class GroupRecords {
                     };
         }
 
+        int getMembershipBytes() {
+            return record.key() instanceof OffsetCommitKey ? 0 : sizeBytes;
+        }
+
         Optional<String> findPattern() {
             return record.value().message() instanceof ConsumerGroupMemberMetadataValue member
                     ? Optional.ofNullable(member.subscribedTopicRegex())
@@ -77,6 +81,7 @@ final class GroupRecords {
 
     private final Map<ApiMessage, Entry> entries = new LinkedHashMap<>();
     private long sizeBytes;
+    private long membershipBytes;
     private long heapBytes;
 
     /** Returns one append of a group's log. The format is in {@code docs/formats/kafka.md}. */
@@ -103,6 +108,7 @@ final class GroupRecords {
         Entry previous = entries.remove(record.key());
         if (previous != null) {
             sizeBytes -= previous.sizeBytes();
+            membershipBytes -= previous.getMembershipBytes();
             heapBytes -= previous.estimateHeapBytes();
             previous.findPattern().ifPresent(pattern -> {
                 heapBytes -= patterns.remove(pattern, 1) == 1 ? SubscriptionPattern.estimateHeapBytes(pattern) : 0;
@@ -114,6 +120,7 @@ final class GroupRecords {
             var entry = new Entry(record, writer.getSize());
             entries.put(record.key(), entry);
             sizeBytes += entry.sizeBytes();
+            membershipBytes += entry.getMembershipBytes();
             heapBytes += entry.estimateHeapBytes();
             entry.findPattern().ifPresent(pattern -> {
                 heapBytes += patterns.add(pattern, 1) == 0 ? SubscriptionPattern.estimateHeapBytes(pattern) : 0;
@@ -137,6 +144,11 @@ final class GroupRecords {
                 .setTopic(partition.topic())
                 .setPartition(partition.partition());
         return Optional.ofNullable(entries.get(key)).flatMap(GroupRecords::toOffset);
+    }
+
+    /** Returns the encoded size of all records other than offsets. */
+    long getMembershipBytes() {
+        return membershipBytes;
     }
 
     int getRecordCount() {

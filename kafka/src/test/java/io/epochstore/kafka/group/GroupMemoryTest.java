@@ -73,6 +73,9 @@ class GroupMemoryTest {
                         .forEach(node.scheduler()::await);
             }
             assertThat(node.groups().getUsedBytes()).isBetween(CAPACITY_BYTES / 4, CAPACITY_BYTES / 2);
+            assertThat(node.scheduler()
+                            .await(node.groups().submitAction(GROUP, PRINCIPAL, Group::estimateDescriptionBytes)))
+                    .isBetween(4000 * 256L, 4000 * 1024L);
         });
     }
 
