@@ -16,7 +16,6 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.core.format.metadata.AttributeTables;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.PinSelector;
@@ -28,7 +27,6 @@ import io.epochstore.repair.fsck.Problem;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -306,8 +304,8 @@ class SuspensionTest {
             MetadataView rows = cluster.recoverVersion().metadata();
             assertThat(rows.getPin(7).map(PinRow::selector)).contains(pin.selector());
             assertThat(rows.getAttributes()
-                            .getAll(List.of(new AttributeTables.Key(fixture.segmentId, attribute.key()))))
-                    .containsExactly(Optional.of(attribute));
+                            .scanDescending(fixture.segmentId, attribute.key().toRange()))
+                    .containsExactly(attribute);
         });
     }
 

@@ -2,7 +2,9 @@ package io.epochstore.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts tasks and blocks them. Thread-safe.
@@ -19,6 +21,29 @@ public interface Scheduler {
 
     /** Blocks until {@code future} completes, normally or not. */
     void awaitCompletion(CompletableFuture<?> future);
+
+    /**
+     * Like {@link #start}, once {@code future} has completed or {@code timeout} has elapsed. No thread and no stack exist meanwhile.
+     */
+    default void startAfter(String name, CompletableFuture<?> future, Duration timeout, Runnable task) {
+        if (future.isDone() || timeout.isZero()) {
+            start(name, task);
+            return;
+        }
+        // A cancelled timer may stay queued until it is due, so it must not retain the task.
+        var pendingTask = new AtomicReference<@Nullable Runnable>(task);
+        Runnable startOnce = () -> {
+            Runnable pending = pendingTask.getAndSet(null);
+            if (pending != null) {
+                start(name, pending);
+            }
+        };
+        Cancellable timer = newSerialExecutor().schedule(timeout, startOnce);
+        Futures.addListener(future, () -> {
+            timer.cancel();
+            startOnce.run();
+        });
+    }
 
     /** Lets waiting tasks use the calling task's thread. A long computation calls it about once a millisecond. */
     default void yieldThread() {}

@@ -72,15 +72,33 @@ public final class TaskScope implements Scheduler {
 
     @Override
     public void start(String name, Runnable task) {
-        parent.start(name, () -> {
-            try {
-                task.run();
-            } catch (CancellationException exception) {
-                if (!cancellationExpected) {
-                    throw exception;
-                }
+        parent.start(name, () -> runTask(task));
+    }
+
+    /** Cancellation starts {@code task} at once. */
+    @Override
+    public void startAfter(String name, CompletableFuture<?> future, Duration timeout, Runnable task) {
+        var wakeup = new Wakeup();
+        synchronized (wakeups) {
+            wakeups.add(wakeup);
+            if (cancelled) {
+                wakeup.complete(true);
             }
+        }
+        parent.startAfter(name, CompletableFuture.anyOf(future, wakeup), timeout, () -> {
+            endWait(wakeup);
+            runTask(task);
         });
+    }
+
+    private void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (CancellationException exception) {
+            if (!cancellationExpected) {
+                throw exception;
+            }
+        }
     }
 
     @Override
@@ -112,15 +130,20 @@ public final class TaskScope implements Scheduler {
                 wakeups.add(wakeup);
             }
             try {
-                Futures.addListener(future, () -> wakeup.complete(true));
-                blockOn.accept(wakeup);
+                blockOn.accept(CompletableFuture.anyOf(future, wakeup));
             } finally {
-                synchronized (wakeups) {
-                    wakeups.remove(wakeup);
-                }
+                endWait(wakeup);
             }
         }
         throwIfCancelled();
+    }
+
+    /** The completion unlinks the wait from its future, which would otherwise retain every wait that has timed out. */
+    private void endWait(Wakeup wakeup) {
+        synchronized (wakeups) {
+            wakeups.remove(wakeup);
+        }
+        wakeup.complete(true);
     }
 
     private void throwIfCancelled() {
@@ -129,6 +152,6 @@ public final class TaskScope implements Scheduler {
         }
     }
 
-    /** What one blocked task waits for: its future or cancellation. Compared by identity. */
+    /** Ends one wait on cancellation. Compared by identity. */
     private static final class Wakeup extends CompletableFuture<Boolean> {}
 }

@@ -8,6 +8,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.epochstore.protocol.v1.AppendRequest;
 import io.epochstore.protocol.v1.AppendResponse;
+import io.epochstore.protocol.v1.AttributeChanges;
+import io.epochstore.protocol.v1.AttributeCondition;
 import io.epochstore.protocol.v1.FindOffsetRequest;
 import io.epochstore.protocol.v1.FindOffsetResponse;
 import io.epochstore.protocol.v1.PingRequest;
@@ -19,6 +21,7 @@ import io.epochstore.protocol.v1.SegmentResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SubscribeRequest;
 import io.epochstore.protocol.v1.SubscribeResponse;
+import io.epochstore.protocol.v1.UpdateAttributesRequest;
 import io.epochstore.server.listener.CallControl;
 import io.epochstore.server.listener.ListenerLimits;
 import io.epochstore.server.rpc.call.Calls;
@@ -42,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that stall, next to one that must still be served. Each test also checks that every charge is released. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -113,6 +117,26 @@ class ListenerMemoryTest {
         assertThat(listener.getPeakAllocatedBytes())
                 .isLessThan(REQUEST_BUDGET_BYTES + TestListener.EVENT_LOOP_COUNT * SOCKET_READ_BYTES);
         assertServesPing();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"identity", "gzip"})
+    void requestsOfRunningCallsAreChargedAsHeap(String compression) {
+        UpdateAttributesRequest request = UpdateAttributesRequest.newBuilder()
+                .setChanges(AttributeChanges.newBuilder()
+                        .addAllConditions(Collections.nCopies(8000, AttributeCondition.getDefaultInstance())))
+                .build();
+        int callCount = 100;
+
+        for (int index = 0; index < callCount; index++) {
+            var _ = SegmentServiceGrpc.newFutureStub(channel)
+                    .withCompression(compression)
+                    .updateAttributes(request);
+        }
+
+        waitUntil(
+                "the requests are charged",
+                () -> listener.getChargedBytes("requests") > 3L * callCount * request.getSerializedSize());
     }
 
     @Test
@@ -328,7 +352,7 @@ class ListenerMemoryTest {
         return ByteString.copyFrom(Collections.nCopies(count, ByteString.copyFrom(bytes)));
     }
 
-    /** Answers each append, reads no subscribe request, and sends up to 1 MiB for a read. */
+    /** Answers each append, reads no subscribe request, answers no update, and sends up to 1 MiB for a read. */
     private static final class MockService extends SegmentServiceGrpc.SegmentServiceImplBase {
         private static final ByteString DATA = ByteString.copyFrom(new byte[1 << 20]);
 
@@ -355,6 +379,9 @@ class ListenerMemoryTest {
                     responses,
                     ReadResponse.newBuilder().setData(DATA.substring(0, length)).build());
         }
+
+        @Override
+        public void updateAttributes(UpdateAttributesRequest request, StreamObserver<SegmentResponse> responses) {}
 
         @Override
         public void sealSegment(SealSegmentRequest request, StreamObserver<SegmentResponse> responses) {

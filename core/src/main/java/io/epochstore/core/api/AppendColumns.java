@@ -212,6 +212,12 @@ public final class AppendColumns implements AutoCloseable {
         metadata[index] = appendMetadata;
     }
 
+    public void removeMetadata(int index) {
+        if (metadata != null) {
+            metadata[index] = null;
+        }
+    }
+
     /** Returns a view of all payloads, in which the first is at the view's position. */
     public ByteBuffer viewPayloads() {
         return payloads.nioBuffer(payloadIndex, payloadBytes);

@@ -11,4 +11,9 @@ public record Attribute(AttributeKey key, AttributeValue value, long expiryOffse
     public boolean isExpired(long startOffset) {
         return expiryOffset <= startOffset;
     }
+
+    /** Returns this attribute with the {@linkplain AttributeValue#computeFingerprint fingerprint} of its value. */
+    public Attribute withFingerprint() {
+        return new Attribute(key, value.computeFingerprint(), expiryOffset);
+    }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.core.api;
 
+import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -7,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The bytes of an attribute. Immutable. */
 public final class AttributeValue {
+    private static final int DIGEST_BYTES = 32;
+
     private final byte[] bytes;
 
     private AttributeValue(byte[] bytes) {
@@ -28,6 +31,13 @@ public final class AttributeValue {
     /** Returns element {@code index} of a value from {@link #ofLongs}. */
     public long getLong(int index) {
         return ByteBuffer.wrap(bytes).getLong(index * Long.BYTES);
+    }
+
+    /** Returns at most 32 bytes that are equal only for equal values: a shorter value itself, or else its SHA-256 digest. */
+    public AttributeValue computeFingerprint() {
+        return bytes.length < DIGEST_BYTES
+                ? this
+                : new AttributeValue(Hashing.sha256().hashBytes(bytes).asBytes());
     }
 
     public int getSizeBytes() {

@@ -21,6 +21,7 @@ import io.epochstore.core.maintenance.retention.SuspectIntervalPruner;
 import io.epochstore.core.maintenance.retention.TruncationGate;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.LiveChunk;
+import io.epochstore.core.state.segment.NodeRuleCache;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -43,8 +44,13 @@ final class BackgroundWork {
     private final Auditor auditor;
     private final Scrubber scrubber;
 
-    BackgroundWork(NodeResources node, EpochContext epoch, MaintenanceHost host, BooleanSupplier retentionPaused) {
-        this.context = new MaintenanceContext(host, epoch);
+    BackgroundWork(
+            NodeResources node,
+            EpochContext epoch,
+            MaintenanceHost host,
+            NodeRuleCache.EpochRules rules,
+            BooleanSupplier retentionPaused) {
+        this.context = new MaintenanceContext(host, epoch, node.passPermits());
         damageMonitor = new DamageMonitor(this.context);
         this.compactor = new Compactor(
                 context,
@@ -60,7 +66,8 @@ final class BackgroundWork {
                 settings,
                 clock,
                 truncationGate,
-                node.getPartitionGuard().retentionFilter());
+                node.getPartitionGuard().retentionFilter(),
+                rules);
         this.suspectIntervals = new SuspectIntervalPruner(context);
         this.collector = new Collector(context, settings, node.gcBudget());
         this.marker =

@@ -23,6 +23,7 @@ import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.history.CopyImport;
 import io.epochstore.core.maintenance.compaction.CompactionMemory;
 import io.epochstore.core.maintenance.gc.BatchBudget;
+import io.epochstore.core.maintenance.job.PassPermits;
 import io.epochstore.core.maintenance.retention.WallClockHistory;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.AttemptIds;
@@ -104,6 +105,7 @@ public final class ContainerRuntime implements ContainerFactory {
         var compactionMemory =
                 new CompactionMemory(environment, memoryPool, memory.appendBytes(), memory.compactionBytes());
         var appendMemory = new AppendMemory(compactionMemory.getAppendBudget());
+        compactionMemory.trackContainerCount(appendMemory::getServedContainerCount);
         var schedulers = new StoreSchedulers(buckets::getBucket, environment, config.store());
         var probeSessions = new BucketSessions(schedulers, RetryPolicy.NONE);
         this.node = new NodeResources(
@@ -135,6 +137,7 @@ public final class ContainerRuntime implements ContainerFactory {
                 new TakeoverBudget(memory.takeoverBytes()),
                 schedulers,
                 new BatchBudget(config.gc()),
+                new PassPermits(),
                 new CommitSchedule(config.commit().policy(), environment),
                 new WallClockHistory(environment.clock()),
                 new AtomicReference<>(PartitionGuard.NONE),

@@ -44,6 +44,7 @@ final class DamageMonitor {
     private final DamageRegistry damage;
     private final ExtentReader extents;
     private final DamageRecorder recorder;
+    private final MaintenanceLoop loop;
     private boolean hasInheritedDamage;
 
     DamageMonitor(MaintenanceContext context) {
@@ -51,11 +52,12 @@ final class DamageMonitor {
         store = context.store();
         damage = context.damage();
         recorder = new DamageRecorder(context);
+        loop = new MaintenanceLoop("damage-monitor", context);
         extents = new ExtentReader(store, context.getScheduler());
     }
 
     void start() {
-        new MaintenanceLoop("damage-monitor", context).start(this::runPass);
+        loop.start(this::runPass);
     }
 
     /** Completes when the next owner will know the damage, or after 1 s, since a publication may need a damaged table. Thread-safe. */
@@ -73,8 +75,10 @@ final class DamageMonitor {
         // The table that holds the rows may itself be damaged, and is then in the registry.
         hasInheritedDamage =
                 hasInheritedDamage || tryRead(() -> recorder.loadRows().forEach(this::inheritDamage));
-        if (!recorder.hasStoredRows()) {
-            context.getScheduler().await(damage.whenDamaged());
+        CompletableFuture<?> damaged = damage.whenDamaged();
+        if (!recorder.hasStoredRows() && !damaged.isDone()) {
+            loop.deferNextPass(damaged);
+            return Duration.ZERO;
         }
         recordChanges();
         // An idle owner has no other way to notice that a repair has claimed the next epoch.

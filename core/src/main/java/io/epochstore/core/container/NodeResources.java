@@ -9,6 +9,7 @@ import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.maintenance.compaction.CompactionMemory;
 import io.epochstore.core.maintenance.gc.BatchBudget;
+import io.epochstore.core.maintenance.job.PassPermits;
 import io.epochstore.core.maintenance.retention.WallClockHistory;
 import io.epochstore.core.read.range.ReadResources;
 import io.epochstore.core.recovery.AttemptIds;
@@ -53,6 +54,7 @@ record NodeResources(
         TakeoverBudget takeoverBudget,
         StoreSchedulers schedulers,
         BatchBudget gcBudget,
+        PassPermits passPermits,
         CommitSchedule commitSchedule,
         WallClockHistory wallClockHistory,
         AtomicReference<PartitionGuard> partitionGuard,

@@ -3,6 +3,7 @@ package io.epochstore.core.container;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceHost;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
+import io.epochstore.core.maintenance.job.PassPermits;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.write.checkpoint.Urgency;
@@ -32,7 +33,8 @@ final class SuspectIntervalRecorder {
         this.context = context;
         this.host = host;
         this.clock = clock;
-        this.loop = new MaintenanceLoop("suspect-interval", new MaintenanceContext(host, context));
+        // Commits may depend on this job, so it shares its permits with no other container.
+        this.loop = new MaintenanceLoop("suspect-interval", new MaintenanceContext(host, context, new PassPermits()));
     }
 
     void start() {

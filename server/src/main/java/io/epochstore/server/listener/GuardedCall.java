@@ -12,10 +12,12 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,10 +52,10 @@ final class GuardedCall extends ForwardingServerCall.SimpleForwardingServerCall<
             ServerCall<InputStream, InputStream> call,
             Metadata headers,
             ServerCallHandler<InputStream, InputStream> next) {
-        MeteredStream.acceptRequests(call.getMethodDescriptor());
+        RequestMeter meter = MeteredStream.acceptRequests(call.getMethodDescriptor());
         var guarded = new GuardedCall(call);
         guarded.invokeHandler(() -> guarded.handler = next.startCall(guarded, headers));
-        return guarded.new GuardedListener();
+        return guarded.new GuardedListener(meter);
     }
 
     @Override
@@ -147,19 +149,48 @@ final class GuardedCall extends ForwardingServerCall.SimpleForwardingServerCall<
     }
 
     private final class GuardedListener extends ServerCall.Listener<InputStream> {
+        private final RequestMeter meter;
+        /** The only request of a call, while the call awaits its turn. Parsed, it could be fifty times as large. */
+        private byte @Nullable [] unparsedRequest;
+
+        GuardedListener(RequestMeter meter) {
+            this.meter = meter;
+        }
+
         @Override
         public void onMessage(InputStream request) {
-            invokeHandler(() -> handler.onMessage(request));
+            invokeHandler(() -> {
+                if (getMethodDescriptor().getType().clientSendsOneMessage() && unparsedRequest == null) {
+                    unparsedRequest =
+                            RequestLimit.forMethod(getMethodDescriptor()).readRequest(request);
+                    meter.recordHeapCopy(unparsedRequest.length);
+                } else {
+                    parseRequest();
+                    handler.onMessage(request);
+                }
+            });
+        }
+
+        private void parseRequest() {
+            byte[] request = unparsedRequest;
+            if (request != null) {
+                unparsedRequest = null;
+                handler.onMessage(new ByteArrayInputStream(request));
+            }
+        }
+
+        private void finishRequests() {
+            invokeHandler(this::parseRequest);
+            invokeHandler(handler::onHalfClose);
         }
 
         @Override
         public void onHalfClose() {
             if (isQueued(getMethodDescriptor())) {
                 TenantQueues.executeInTurn(
-                        control.getMemory().getTenant(),
-                        Context.current().wrap(() -> invokeHandler(handler::onHalfClose)));
+                        control.getMemory().getTenant(), Context.current().wrap(this::finishRequests));
             } else {
-                invokeHandler(handler::onHalfClose);
+                finishRequests();
             }
         }
 
@@ -172,12 +203,14 @@ final class GuardedCall extends ForwardingServerCall.SimpleForwardingServerCall<
         @Override
         public void onCancel() {
             markEnded();
+            unparsedRequest = null;
             handler.onCancel();
         }
 
         @Override
         public void onComplete() {
             markEnded();
+            unparsedRequest = null;
             handler.onComplete();
         }
     }

@@ -41,9 +41,10 @@ final class MeteredStream extends ServerStreamTracer {
     }
 
     /** Lets the starting call receive requests. Those of a call that was refused are discarded on arrival. */
-    static void acceptRequests(MethodDescriptor<?, ?> method) {
+    static RequestMeter acceptRequests(MethodDescriptor<?, ?> method) {
         MeteredStream stream = STARTING.get();
         stream.requestMeter = new RequestMeter(method, stream.getMemory().openRequestAccount());
+        return stream.requestMeter;
     }
 
     void startCall(HeaderDelivery delivery) throws Http2Exception {

@@ -37,12 +37,18 @@ final class RequestMeter {
     /** Part of the call's own charge, so that a long call with a small request, such as a watch, is never evicted for it. */
     private static final int PREPAID_BYTES = 512;
 
+    /** The budget is sized for direct memory, so a byte on the smaller heap counts as this many. */
+    private static final int HEAP_BYTE_WEIGHT = 4;
+
     private final MethodDescriptor<?, ?> method;
     private final RequestLimit limit;
     private final Account account;
     private final DecayingSum smallMessageBytes = new DecayingSum(WINDOW_PERIOD);
     private long bufferedBytes;
     private long overheadBytes;
+    /** The size of the only request of a call, once that is on the heap. */
+    private long heapBytes;
+
     private int receivedPrefixBytes;
     private int declaredSize;
     private int missingBodyBytes;
@@ -111,6 +117,11 @@ final class RequestMeter {
         }
     }
 
+    /** Counts the only request of a call until the call ends, at its size after decompression. */
+    void recordHeapCopy(int sizeBytes) {
+        heapBytes = sizeBytes;
+    }
+
     /** Releases a message of a stream. gRPC or the handler retains the only request of a call until the call ends. */
     void recordDelivery(long messageBytes) {
         if (method.getType().clientSendsOneMessage()) {
@@ -132,11 +143,14 @@ final class RequestMeter {
     void close() {
         bufferedBytes = 0;
         overheadBytes = 0;
+        heapBytes = 0;
         account.close();
     }
 
     private long getRetainedBytes() {
-        return Math.max(reservedBytes, bufferedBytes + overheadBytes - PREPAID_BYTES);
+        return Math.max(
+                Math.max(reservedBytes, bufferedBytes + overheadBytes - PREPAID_BYTES),
+                HEAP_BYTE_WEIGHT * (heapBytes - PREPAID_BYTES));
     }
 
     private void readPrefixByte(short value) throws StatusException {

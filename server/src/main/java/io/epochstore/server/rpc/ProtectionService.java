@@ -76,10 +76,11 @@ public final class ProtectionService extends ProtectionServiceGrpc.ProtectionSer
     @Override
     public void listRules(ListRulesRequest request, StreamObserver<ListRulesResponse> responses) {
         ListRulesResponse.Builder response = ListRulesResponse.newBuilder();
+        CallContext call = CallContext.capture();
         router.dispatchRequest(
-                CallContext.capture(),
+                call,
                 request.getContainerId(),
-                container -> container.getRules().listRules(),
+                container -> QueryLimiter.startQuery(call.getMemory(), 1, container.getRules()::listRules),
                 rules -> completeCall(
                         responses,
                         response.addAllRules(Lists.transform(rules, ProtectionService::toDescription))

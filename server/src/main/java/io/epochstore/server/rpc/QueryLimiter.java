@@ -41,8 +41,10 @@ final class QueryLimiter {
      */
     static CompletableFuture<List<SegmentInfo>> startListing(
             CallMemory memory, Container container, String prefix, String afterName, int pageSize) {
-        IntFunction<CompletableFuture<List<SegmentInfo>>> listPage =
-                limit -> startQuery(memory, limit, () -> container.listSegments(prefix, afterName, limit));
+        // The container refuses oversized strings, but only once it serves.
+        int extraResultCount = (prefix.length() + afterName.length()) / RESULT_BYTES;
+        IntFunction<CompletableFuture<List<SegmentInfo>>> listPage = limit ->
+                startQuery(memory, limit + extraResultCount, () -> container.listSegments(prefix, afterName, limit));
         return container.getStatus().state() == ContainerStatus.State.SERVING
                 ? listPage.apply(pageSize)
                 : listPage.apply(1).thenCompose(_ -> listPage.apply(pageSize));

@@ -155,7 +155,8 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
             respondWithSegment(
                     call,
                     router.getContainerOfName(name),
-                    container -> QueryLimiter.startQuery(call.getMemory(), 1, () -> container.getSegmentInfo(name)),
+                    container -> QueryLimiter.startSizedQuery(
+                            call.getMemory(), name.length(), () -> container.getSegmentInfo(name)),
                     responses);
         }
     }
@@ -253,11 +254,13 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
     @Override
     public void updateAttributes(UpdateAttributesRequest request, StreamObserver<SegmentResponse> responses) {
         CallContext call = CallContext.capture();
+        long segmentId = request.getSegmentId();
+        // The call may wait for its receipts, and is then charged for the encoded size.
+        ByteString changes = request.getChanges().toByteString();
         respondWithSegment(
                 call,
-                getContainerOfSegment(request.getSegmentId()),
-                container -> container.updateAttributes(
-                        request.getSegmentId(), AttributeMessages.toUpdate(request.getChanges())),
+                getContainerOfSegment(segmentId),
+                container -> container.updateAttributes(segmentId, AttributeMessages.decodeUpdate(changes)),
                 responses);
     }
 

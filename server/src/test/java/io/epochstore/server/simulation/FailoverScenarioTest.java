@@ -490,9 +490,11 @@ class FailoverScenarioTest {
         Duration latency = measureLatencyDuringCrashesOfAllNodes(4);
 
         assertThat(latency.minus(CRASH_INTERVAL.multipliedBy(3))).isLessThan(singleCrashLatency.plusSeconds(1));
+        // Four crashes end within 2 s of the bound, on either side of it.
+        Duration longerLatency = measureLatencyDuringCrashesOfAllNodes(5);
         KnownBug.expectFailure(
                 "bug-repeated-crashes-exceed-call-bound",
-                () -> assertThat(latency).isLessThan(MAX_CALL_LATENCY));
+                () -> assertThat(longerLatency).isLessThan(MAX_CALL_LATENCY));
     }
 
     /** A member that answers through ZooKeeper runs, so the node must not bypass its verification. */

@@ -33,6 +33,17 @@ public record SegmentOperations(
         return header.sliceControlOperations(index);
     }
 
+    /** Returns whether an operation is neither an append nor a change of attributes. */
+    public boolean hasSegmentControls() {
+        for (LogOperation operation : getControlOperations()) {
+            if (!(operation instanceof LogOperation.PutAttribute
+                    || operation instanceof LogOperation.DeleteAttributes)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public long getEndOffset() {
         return startOffset + payloadLength;
     }

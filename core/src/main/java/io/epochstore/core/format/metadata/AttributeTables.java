@@ -1,6 +1,8 @@
 package io.epochstore.core.format.metadata;
 
+import com.google.common.collect.ComparisonChain;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeRange;
@@ -13,6 +15,8 @@ import io.epochstore.core.format.table.WriteBatch;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -29,14 +33,36 @@ public sealed class AttributeTables {
         this.rows = rows;
     }
 
-    /** An attribute key within its container. */
-    public record Key(long segmentId, AttributeKey attributeKey) {}
+    /** An attribute key within its container. Keys have the order of their rows, in which indexes descend. */
+    public record Key(long segmentId, AttributeKey attributeKey) implements Comparable<Key> {
+        /** Returns the keys of {@code range}. */
+        public static Range<Key> toRange(long segmentId, AttributeRange range) {
+            return Range.closed(
+                    new Key(segmentId, new AttributeKey(range.namespace(), range.lastIndex())),
+                    new Key(segmentId, new AttributeKey(range.namespace(), range.firstIndex())));
+        }
 
-    /** Looks up {@code keys} in parallel. The results have the same order, and include expired attributes. */
-    public List<Optional<Attribute>> getAll(List<Key> keys) {
-        return rows.getAll(keys.stream().map(AttributeTables::encodeKey).toList()).stream()
-                .map(found -> found.map(row -> decodeAttribute(codec, row)))
-                .toList();
+        @Override
+        public int compareTo(Key other) {
+            return ComparisonChain.start()
+                    .compare(segmentId, other.segmentId)
+                    .compare(Long.compareUnsigned(attributeKey.namespace(), other.attributeKey.namespace()), 0)
+                    .compare(other.attributeKey.index(), attributeKey.index())
+                    .result();
+        }
+    }
+
+    /** A range of attribute keys within its container. */
+    public record KeyRange(long segmentId, AttributeRange range) {}
+
+    /** Looks up {@code keys} in parallel, and passes each attribute that exists, expired or not, to {@code action}. */
+    public void forEachAttribute(SortedSet<Key> keys, BiConsumer<Key, Attribute> action) {
+        List<Key> sortedKeys = List.copyOf(keys);
+        Iterator<Key> nextKeys = sortedKeys.iterator();
+        rows.forEach(Lists.transform(sortedKeys, AttributeTables::encodeKey), found -> {
+            Key key = nextKeys.next();
+            found.ifPresent(row -> action.accept(key, decodeAttribute(codec, row)));
+        });
     }
 
     /** Scans {@code range} by descending index, expired attributes included. */
@@ -58,7 +84,12 @@ public sealed class AttributeTables {
     }
 
     final Stream<Row> scanRows(long segmentId, AttributeRange range) {
-        return rows.scan(
+        TableView.ScanRange scanRange = toScanRange(segmentId, range);
+        return rows.scan(scanRange.firstKey(), scanRange.end());
+    }
+
+    private static TableView.ScanRange toScanRange(long segmentId, AttributeRange range) {
+        return new TableView.ScanRange(
                 Table.ATTRIBUTES.encodeKey(segmentId, range.namespace(), invertOrder(range.lastIndex())),
                 Table.ATTRIBUTES.getEnd(segmentId, range.namespace(), invertOrder(range.firstIndex())));
     }
@@ -104,6 +135,14 @@ public sealed class AttributeTables {
                         segmentId, attribute.expiryOffset(), key.namespace(), invertOrder(key.index()));
                 changes.put(new Row(expiryKey, new byte[0]));
             }
+        }
+
+        /** Reads in parallel the first blocks that {@link #deleteRange} needs for each of {@code ranges}. */
+        public void prefetchDeletions(List<KeyRange> ranges) {
+            rows.prefetchScans(ranges.stream()
+                    .filter(keys -> keys.range().firstIndex() < keys.range().lastIndex())
+                    .map(keys -> toScanRange(keys.segmentId(), keys.range()))
+                    .toList());
         }
 
         /** Deletes up to {@code maxCount} attributes from the top of {@code range}, and returns the part that may hold more. */

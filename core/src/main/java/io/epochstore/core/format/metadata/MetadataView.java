@@ -61,6 +61,11 @@ public sealed class MetadataView permits MetadataBatch {
         suspectStarts = new QueryMemo<>(rows, Table.COUNTERS);
     }
 
+    /** See {@link TableView#runBoundedQuery}. */
+    public <T> T runBoundedQuery(long expectedBytes, Function<MetadataView, T> query) {
+        return rows.runBoundedQuery(expectedBytes, view -> query.apply(new MetadataView(codec, view)));
+    }
+
     /** Returns an empty batch of changes to this version. */
     public MetadataBatch newBatch() {
         return newBatch(new WriteBatch());

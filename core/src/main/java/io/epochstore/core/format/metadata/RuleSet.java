@@ -1,17 +1,19 @@
 package io.epochstore.core.format.metadata;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
+import com.google.common.base.CharMatcher;
 import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentRule;
+import io.epochstore.runtime.BinarySearch;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The rules of a container at one version. Immutable. */
 public final class RuleSet {
@@ -20,21 +22,49 @@ public final class RuleSet {
 
     public static final RuleSet EMPTY = new RuleSet(FIRST_VERSION, Map.of());
 
-    /** The heap size of a rule and its index entries, besides its strings. */
-    private static final int RULE_BYTES = 320;
+    /** The heap size of a rule, besides the characters of its strings. */
+    private static final int RULE_BYTES = 160;
+    /** The heap size of a rule's elements in the arrays. */
+    private static final int INDEX_BYTES = Long.BYTES + Integer.BYTES;
+
+    private static final int FIXED_BYTES = 256;
 
     private final long version;
-    private final ImmutableSortedMap<Long, SegmentRule> rulesById;
-    private final ListMultimap<String, Long> idsByName;
+    // In the order of the selected names, and then of the ids.
+    private final SegmentRule[] rules;
+    private final long[] ids;
     /** The distinct lengths of the selected names and prefixes, longest first. */
     private final List<Integer> nameLengths;
 
-    public RuleSet(long version, Map<Long, SegmentRule> rules) {
+    private final int heapBytes;
+
+    public RuleSet(long version, Map<Long, SegmentRule> rulesById) {
+        this(version, rulesById, _ -> Optional.empty());
+    }
+
+    /** {@code findSharedCopy} may return an equal rule whose heap another holder accounts for. */
+    public RuleSet(
+            long version,
+            Map<Long, SegmentRule> rulesById,
+            Function<SegmentRule, Optional<SegmentRule>> findSharedCopy) {
+        List<Map.Entry<Long, SegmentRule>> entries = rulesById.entrySet().stream()
+                .sorted(Map.Entry.<Long, SegmentRule>comparingByValue(
+                                Comparator.comparing(rule -> rule.key().name()))
+                        .thenComparing(Map.Entry.comparingByKey()))
+                .toList();
         this.version = version;
-        rulesById = ImmutableSortedMap.copyOf(rules);
-        idsByName = Multimaps.index(rulesById.keySet(), id -> getRule(id).key().name());
-        nameLengths = idsByName.keySet().stream()
-                .map(String::length)
+        ids = entries.stream().mapToLong(Map.Entry::getKey).toArray();
+        rules = new SegmentRule[ids.length];
+        int ruleBytes = 0;
+        for (int index = 0; index < rules.length; index++) {
+            SegmentRule rule = entries.get(index).getValue();
+            Optional<SegmentRule> sharedCopy = findSharedCopy.apply(rule);
+            rules[index] = sharedCopy.orElse(rule);
+            ruleBytes += INDEX_BYTES + (sharedCopy.isPresent() ? 0 : estimateHeapBytes(rule));
+        }
+        heapBytes = FIXED_BYTES + ruleBytes;
+        nameLengths = Arrays.stream(rules)
+                .map(rule -> rule.key().name().length())
                 .distinct()
                 .sorted(Comparator.reverseOrder())
                 .toList();
@@ -45,24 +75,31 @@ public final class RuleSet {
         return version;
     }
 
-    public ImmutableSortedMap<Long, SegmentRule> getRulesById() {
+    public int getRuleCount() {
+        return rules.length;
+    }
+
+    /** Returns a copy. */
+    public NavigableMap<Long, SegmentRule> getRulesById() {
+        NavigableMap<Long, SegmentRule> rulesById = new TreeMap<>();
+        for (int index = 0; index < rules.length; index++) {
+            rulesById.put(ids[index], rules[index]);
+        }
         return rulesById;
     }
 
     public Optional<Long> findId(SegmentRule.Key key) {
-        return idsByName.get(key.name()).stream()
-                .filter(id -> getRule(id).key().equals(key))
-                .findFirst();
+        return findIndex(key).map(index -> ids[index]);
     }
 
     public Optional<SegmentRule> findRule(SegmentRule.Key key) {
-        return findId(key).map(this::getRule);
+        return findIndex(key).map(index -> rules[index]);
     }
 
     public Optional<SegmentRule.Hold> findHold(String segmentName) {
         if (KafkaSegments.hasCutTopicName(segmentName)) {
             // The index finds only the prefixes that the name starts with.
-            return getRulesById().values().stream()
+            return Arrays.stream(rules)
                     .filter(rule ->
                             rule instanceof SegmentRule.Hold && rule.key().selects(segmentName))
                     .map(SegmentRule.Hold.class::cast)
@@ -82,7 +119,7 @@ public final class RuleSet {
     }
 
     public boolean deletesEmptySegments() {
-        return rulesById.values().stream()
+        return Arrays.stream(rules)
                 .anyMatch(rule -> rule instanceof SegmentRule.Defaults defaults && defaults.deletesEmptySegments());
     }
 
@@ -98,25 +135,43 @@ public final class RuleSet {
                         .isPresent();
     }
 
+    /** Returns the heap that this set retains, besides shared rules. */
     public int estimateHeapBytes() {
-        return rulesById.values().stream()
-                .mapToInt(rule -> RULE_BYTES
-                        + rule.key().name().length()
-                        + (rule instanceof SegmentRule.Hold hold ? hold.reason().length() : 0))
-                .sum();
+        return heapBytes;
+    }
+
+    private static int estimateHeapBytes(SegmentRule rule) {
+        return RULE_BYTES
+                + estimateTextBytes(rule.key().holdName())
+                + estimateTextBytes(rule.key().name())
+                + (rule instanceof SegmentRule.Hold hold ? estimateTextBytes(hold.reason()) : 0);
+    }
+
+    private static int estimateTextBytes(String text) {
+        return text.length() * (CharMatcher.ascii().matchesAllOf(text) ? 1 : Character.BYTES);
     }
 
     private <R extends SegmentRule> Optional<R> findLongestMatch(String segmentName, Class<R> type) {
         return nameLengths.stream()
                 .filter(length -> length <= segmentName.length())
-                .flatMap(length -> idsByName.get(segmentName.substring(0, length)).stream())
-                .map(this::getRule)
+                .flatMap(length -> findIndexes(segmentName.substring(0, length)).mapToObj(index -> rules[index]))
                 .filter(rule -> type.isInstance(rule) && rule.key().selects(segmentName))
                 .map(type::cast)
                 .findFirst();
     }
 
-    private SegmentRule getRule(long ruleId) {
-        return requireNonNull(rulesById.get(ruleId));
+    private Optional<Integer> findIndex(SegmentRule.Key key) {
+        return findIndexes(key.name())
+                .filter(index -> rules[index].key().equals(key))
+                .boxed()
+                .findFirst();
+    }
+
+    /** Returns the indexes of the rules whose selected name or prefix is {@code name}. */
+    private IntStream findIndexes(String name) {
+        int firstIndex = BinarySearch.findPartitionPoint(
+                rules.length, index -> rules[index].key().name().compareTo(name) < 0);
+        return IntStream.range(firstIndex, rules.length)
+                .takeWhile(index -> rules[index].key().name().equals(name));
     }
 }

@@ -24,11 +24,14 @@ public final class BlockCache {
     /** Without any cached block, each lookup would read a block of every run. */
     private static final int MIN_CAPACITY_DIVISOR = 8;
 
+    private static final int MAX_LONG_SCANS = 4;
+
     /** Identifies a block by its chunk and its number in that chunk. */
     record BlockId(TableKey chunk, int number) {}
 
     private final ClockCache<TableKey, BlockIndex> indexes;
     private final MemoryBudget loadBudget;
+    private final MemoryBudget longScanPermits = MemoryBudget.createStandalone(MAX_LONG_SCANS);
     private final long maxBlockCapacityBytes;
     private final ClockCache<BlockId, Block> blocks;
 
@@ -55,6 +58,11 @@ public final class BlockCache {
     /** Returns the budget for the bytes that all containers' cache misses are fetching. */
     MemoryBudget getLoadBudget() {
         return loadBudget;
+    }
+
+    /** Returns the permits for queries whose scans may read ahead by {@link RunIterator#TOTAL_READ_AHEAD_BLOCKS}. */
+    MemoryBudget getLongScanPermits() {
+        return longScanPermits;
     }
 
     @Nullable

@@ -1,5 +1,6 @@
 package io.epochstore.core.format.table;
 
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
@@ -105,6 +106,10 @@ final class BlockLoader {
         return blockLoads
                 .load(id, () -> readBlocks(chunk, index, firstNumber, maxBlockCount, mode))
                 .thenApply(blocks -> new Window(index, firstNumber, blocks));
+    }
+
+    MemoryBudget getLongScanPermits() {
+        return cache.getLongScanPermits();
     }
 
     CompletableFuture<BlockIndex> loadIndex(TableChunkDescriptor chunk) {

@@ -7,6 +7,7 @@ import io.epochstore.core.format.table.BlockLoader.Window;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,11 @@ final class RunIterator extends AbstractIterator<Row> {
             nextChunkLoad =
                     firstChunkSearch.thenCompose(index -> loader.loadBlockAt(chunks.get(index), start, cacheMode));
         }
+    }
+
+    /** Returns the completion of the load that the iterator has started, which does not retain the loaded blocks. */
+    Optional<CompletableFuture<Void>> findPendingLoad() {
+        return Optional.ofNullable(nextChunkLoad).map(load -> load.thenRun(() -> {}));
     }
 
     @Override

@@ -2,10 +2,12 @@ package io.epochstore.core.format.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.table.BlockLoader.CacheMode;
+import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,9 +15,12 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one version of the tree. Immutable and thread-safe, unless it was made by {@link #withBatch}.
@@ -26,13 +31,29 @@ import java.util.stream.Stream;
  * newest version.
  */
 public final class TableView {
+    /** Less than one block, of which every scan reads one for each run. */
+    private static final int UNCHARGED_SCAN_BYTES = 16 << 10;
+
     private final BlockLoader loader;
     private final Scheduler scheduler;
     private final List<SortedRun> runs;
     private final WriteBatch batch;
     private final int readAheadBlocks;
+    /** Receives each row and tombstone that a scan reads from a run, or is null. */
+    private final @Nullable Consumer<Row> scanListener;
 
     TableView(BlockLoader loader, Scheduler scheduler, List<SortedRun> runs, WriteBatch batch, int readAheadBlocks) {
+        this(loader, scheduler, runs, batch, readAheadBlocks, null);
+    }
+
+    private TableView(
+            BlockLoader loader,
+            Scheduler scheduler,
+            List<SortedRun> runs,
+            WriteBatch batch,
+            int readAheadBlocks,
+            @Nullable Consumer<Row> scanListener) {
+        this.scanListener = scanListener;
         this.loader = loader;
         this.scheduler = scheduler;
         this.runs = runs;
@@ -49,6 +70,30 @@ public final class TableView {
     /** Returns a view for scans that are known to be long: their second GET reads up to {@code blockCount} blocks. */
     public TableView withReadAhead(int blockCount) {
         return new TableView(loader, scheduler, runs, batch, blockCount);
+    }
+
+    /**
+     * Returns the result of {@code query}, which must have no effect, and whose caller has charged memory for scans of {@code
+     * expectedBytes}. A scan's read-ahead grows with the rows that it crosses, deleted ones too. A query that crosses more therefore
+     * drops its blocks, and starts again when the node has memory for it.
+     */
+    public <T> T runBoundedQuery(long expectedBytes, Function<TableView, T> query) {
+        var freeBytes = new AtomicLong(expectedBytes + UNCHARGED_SCAN_BYTES);
+        try {
+            return query.apply(new TableView(loader, scheduler, runs, batch, readAheadBlocks, row -> {
+                if (freeBytes.addAndGet(-row.getSizeBytes()) < 0) {
+                    throw new LongScanException();
+                }
+            }));
+        } catch (LongScanException _) {
+            String tenant = RequestTag.getCurrent().tenant();
+            loader.getLongScanPermits().acquireBlocking(tenant, 1, scheduler);
+            try {
+                return query.apply(this);
+            } finally {
+                loader.getLongScanPermits().release(tenant, 1);
+            }
+        }
     }
 
     public Optional<Row> get(byte[] key) {
@@ -87,6 +132,21 @@ public final class TableView {
         return scanFrom(firstKey, key -> Row.compareKeys(key, firstKey) < 0 || seekTarget.isAfter(key), end);
     }
 
+    /** The arguments of a {@linkplain #scan(byte[], KeyBound) scan}. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+    public record ScanRange(byte[] firstKey, KeyBound end) {}
+
+    /** Caches the first block of each of {@code ranges} in each run. The GETs overlap, whereas those of consecutive scans do not. */
+    public void prefetchScans(List<ScanRange> ranges) {
+        // An iterator starts its first load when it is created.
+        ranges.stream()
+                .flatMap(range ->
+                        runs.stream().map(run -> openRun(run, KeyBound.before(range.firstKey()), range.end())))
+                .flatMap(iterator -> iterator.findPendingLoad().stream())
+                .toList()
+                .forEach(scheduler::awaitCompletion);
+    }
+
     /** Returns a number that changes whenever a row whose key starts with {@code prefix} does. */
     public int getChangeCount(byte prefix) {
         return batch.getChangeCount(prefix);
@@ -97,8 +157,30 @@ public final class TableView {
         if (batch.getRowCount() > 0) {
             sources.add(batch.iterate(firstKey, start, end));
         }
-        runs.forEach(run -> sources.add(
-                new RunIterator(loader, scheduler, run, start, end, CacheMode.FILL, runs.size(), readAheadBlocks)));
+        runs.forEach(run -> sources.add(addScanListener(openRun(run, start, end))));
         return Streams.stream(new MergingIterator(sources, /* includesTombstones= */ false));
+    }
+
+    private RunIterator openRun(SortedRun run, KeyBound start, KeyBound end) {
+        return new RunIterator(loader, scheduler, run, start, end, CacheMode.FILL, runs.size(), readAheadBlocks);
+    }
+
+    private Iterator<Row> addScanListener(Iterator<Row> rows) {
+        Consumer<Row> listener = scanListener;
+        return listener == null
+                ? rows
+                : Iterators.transform(rows, row -> {
+                    listener.accept(row);
+                    return row;
+                });
+    }
+
+    /** Ends the first attempt of {@link #runBoundedQuery}. */
+    private static final class LongScanException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        LongScanException() {
+            super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+        }
     }
 }

@@ -6,6 +6,7 @@ import io.epochstore.runtime.Environment;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 
 /**
  * Divides a node's direct memory between appends and compaction. Thread-safe.
@@ -30,6 +31,13 @@ public final class CompactionMemory {
 
     private static final int MAX_LARGE_SCANS = 2;
 
+    /** The heap of this many containers is among the fixed structures. */
+    private static final int UNCHARGED_CONTAINER_COUNT = 256;
+    /** A container's fixed heap of about 40 KB, at the weight that the append budget gives to heap. */
+    private static final int CONTAINER_BYTES = 256 << 10;
+    /** Containers leave appends this fraction of their budget. */
+    private static final int MIN_APPEND_DIVISOR = 8;
+
     private final MemoryBudget scanPermits = MemoryBudget.createStandalone(MAX_LARGE_SCANS);
     private final long appendBytes;
     private final long compactionBytes;
@@ -40,13 +48,21 @@ public final class CompactionMemory {
     private final AtomicBoolean holdsAppendCharge = new AtomicBoolean();
     private final AtomicInteger requestCount = new AtomicInteger();
 
+    private volatile IntSupplier containerCount = () -> 0;
+
     /** Adds both budgets to {@code pool}, given their capacities without a backlog. */
     public CompactionMemory(Environment environment, MemoryPool pool, long appendBytes, long compactionBytes) {
         this.appendBytes = appendBytes;
         this.compactionBytes = compactionBytes;
-        appendBudget = pool.createBudget(() -> appendBytes - computeMovedBytes(), MemoryPool.Priority.LOW);
+        appendBudget = pool.createBudget(
+                () -> Math.min(appendBytes - computeMovedBytes(), computeHeapLimitedBytes()), MemoryPool.Priority.LOW);
         compactionBudget = pool.createBudget(this::computeCompactionCapacity, MemoryPool.Priority.LOW);
         pacer = new CompactionPacer(environment, overdueBytes::get, appendBytes);
+    }
+
+    /** Makes the append budget, which also bounds the heap of mutations, yield to the heap of that many containers. */
+    public void trackContainerCount(IntSupplier newContainerCount) {
+        containerCount = newContainerCount;
     }
 
     public CompactionPacer getPacer() {
@@ -90,6 +106,11 @@ public final class CompactionMemory {
         } finally {
             requestCount.decrementAndGet();
         }
+    }
+
+    private long computeHeapLimitedBytes() {
+        long chargedCount = Math.max(0, containerCount.getAsInt() - UNCHARGED_CONTAINER_COUNT);
+        return Math.max(appendBytes / MIN_APPEND_DIVISOR, appendBytes - chargedCount * CONTAINER_BYTES);
     }
 
     private long computeMovedBytes() {

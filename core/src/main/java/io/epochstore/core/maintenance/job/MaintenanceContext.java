@@ -25,11 +25,12 @@ public record MaintenanceContext(
         ContainerStore store,
         DamageRegistry damage,
         Environment environment,
-        SegmentChunkEncoder chunkEncoder) {
+        SegmentChunkEncoder chunkEncoder,
+        PassPermits passPermits) {
     private static final int MAX_CONCURRENT_LOOKUPS = 16;
 
-    public MaintenanceContext(MaintenanceHost host, EpochContext epoch) {
-        this(host, epoch.store(), epoch.damage(), epoch.environment(), epoch.chunkEncoder());
+    public MaintenanceContext(MaintenanceHost host, EpochContext epoch, PassPermits passPermits) {
+        this(host, epoch.store(), epoch.damage(), epoch.environment(), epoch.chunkEncoder(), passPermits);
     }
 
     public Scheduler getScheduler() {

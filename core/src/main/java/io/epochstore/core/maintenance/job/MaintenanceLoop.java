@@ -2,6 +2,7 @@ package io.epochstore.core.maintenance.job;
 
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.write.checkpoint.Transaction;
@@ -22,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One task that runs the periodic passes of a background job and the requests of operators, one at a time, so that the
+ * Runs the periodic passes of a background job and the requests of operators, one at a time, so that the
  * job's state needs no lock. It ends with its epoch. Thread-safe.
  */
 public final class MaintenanceLoop {
@@ -33,12 +34,14 @@ public final class MaintenanceLoop {
 
     private static final Duration INITIAL_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(20);
+    private static final Duration MAX_WAIT = Duration.ofHours(1);
     private static final int MAX_WAITING_REQUESTS = 64;
 
     private final String name;
     private final RequestClass requestClass;
     private final MaintenanceContext context;
     private final Scheduler scheduler;
+    private final MemoryBudget permits;
 
     // Guarded by this.
     private final Queue<Runnable> requests = new ArrayDeque<>();
@@ -47,6 +50,8 @@ public final class MaintenanceLoop {
     // Confined to the loop's task.
     private final Backoff backoff;
     private boolean hasCommitted;
+    private boolean holdsPermit;
+    private CompletableFuture<?> nextPassCondition = CompletableFuture.allOf();
 
     public MaintenanceLoop(String name, MaintenanceContext context) {
         this(name, RequestClass.MAINTENANCE, context);
@@ -57,24 +62,73 @@ public final class MaintenanceLoop {
         this.name = name;
         this.context = context;
         this.scheduler = context.getScheduler();
+        this.permits = context.passPermits().getPermits(name);
         this.backoff = new Backoff(
                 INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, context.environment().random());
     }
 
-    /** Starts the task. {@code pass} returns the delay until its next call; if it throws, it is retried with backoff. */
+    /** Starts the loop. {@code pass} returns the delay until its next call; if it throws, it is retried with backoff. */
     public void start(Supplier<Duration> pass) {
-        scheduler.start(
-                name,
-                () -> requestClass.run(() -> {
-                    Duration delay = START_DELAY;
-                    while (true) {
-                        scheduler.awaitCompletion(getRequestArrival(), delay);
-                        for (Runnable request = pollRequest(); request != null; request = pollRequest()) {
-                            request.run();
-                        }
-                        delay = runPass(pass);
-                    }
-                }));
+        schedulePass(pass, START_DELAY);
+    }
+
+    /** Makes the next pass also wait for {@code condition}, unless a request arrives. Only a pass may call it. */
+    public void deferNextPass(CompletableFuture<?> condition) {
+        nextPassCondition = condition;
+    }
+
+    private void schedulePass(Supplier<Duration> pass, Duration delay) {
+        CompletableFuture<?> condition = nextPassCondition;
+        if (condition.isDone()) {
+            continueAfter(getRequestArrival(), delay, () -> requestPermit(pass));
+        } else {
+            continueAfter(CompletableFuture.anyOf(condition, getRequestArrival()), MAX_WAIT, () -> requestPermit(pass));
+        }
+    }
+
+    /** Requests need no permit, and run while the pass waits for one. */
+    private void requestPermit(Supplier<Duration> pass) {
+        runWhenPermitted(pass, permits.acquire(1));
+    }
+
+    private void runWhenPermitted(Supplier<Duration> pass, CompletableFuture<Void> permit) {
+        try {
+            // Throws if the epoch has ended.
+            scheduler.awaitCompletion(CompletableFuture.allOf());
+            for (Runnable request = pollRequest(); request != null; request = pollRequest()) {
+                request.run();
+            }
+        } catch (RuntimeException | Error failure) {
+            permits.release(permit.cancel(false) ? 0 : 1);
+            throw failure;
+        }
+        if (!permit.isDone()) {
+            continueAfter(
+                    CompletableFuture.anyOf(permit, getRequestArrival()),
+                    MAX_WAIT,
+                    () -> runWhenPermitted(pass, permit));
+            return;
+        }
+        Duration delay;
+        holdsPermit = true;
+        try {
+            delay = runPass(pass);
+        } finally {
+            releasePermit();
+        }
+        schedulePass(pass, delay);
+    }
+
+    private void releasePermit() {
+        if (holdsPermit) {
+            holdsPermit = false;
+            permits.release(1);
+        }
+    }
+
+    /** A node may have thousands of idle jobs, so none has a task while it waits. */
+    private void continueAfter(CompletableFuture<?> event, Duration timeout, Runnable step) {
+        scheduler.startAfter(name, event, timeout, () -> requestClass.run(step));
     }
 
     /** Runs {@code action} between two passes, blocks until it ends, and throws what it throws. */
@@ -92,6 +146,10 @@ public final class MaintenanceLoop {
     public void commitTransaction(Urgency urgency, Consumer<Transaction> body) {
         CompletableFuture<?> durable = context.submitTransaction(hasCommitted ? urgency : Urgency.IMMEDIATE, body);
         hasCommitted = true;
+        if (urgency != Urgency.IMMEDIATE) {
+            // The next checkpoint may be many seconds away, in which other containers can run the job.
+            releasePermit();
+        }
         scheduler.awaitCompletion(CompletableFuture.anyOf(durable, getRequestArrival()));
         if (!durable.isDone() && urgency != Urgency.IMMEDIATE) {
             scheduler.await(context.submitTransaction(Urgency.IMMEDIATE, _ -> {}));

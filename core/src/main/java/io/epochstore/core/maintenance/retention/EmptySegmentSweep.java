@@ -19,7 +19,7 @@ final class EmptySegmentSweep {
     }
 
     /** Reads the next page of segments, and returns the deletions of the expired ones. Blocks. */
-    List<Supplier<CompletableFuture<Void>>> planDeletions(RuleSet rules) {
+    List<Supplier<CompletableFuture<Void>>> planDeletions(RetentionRules rules) {
         if (!rules.deletesEmptySegments()) {
             return List.of();
         }
@@ -29,8 +29,7 @@ final class EmptySegmentSweep {
                         .limit(pageSize)
                         .toList());
         nextSegmentId = page.size() < pageSize ? 0 : page.getLast().segmentId() + 1;
-        return page.stream()
-                .filter(rules::isExpired)
+        return rules.selectCandidates(page.stream().filter(SegmentRow::isEmpty).toList(), RuleSet::isExpired).stream()
                 .<Supplier<CompletableFuture<Void>>>map(
                         segment -> () -> context.host().deleteExpiredSegment(segment.segmentId()))
                 .toList();

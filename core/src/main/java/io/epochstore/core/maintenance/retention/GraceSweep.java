@@ -2,7 +2,6 @@ package io.epochstore.core.maintenance.retention;
 
 import io.epochstore.core.api.Removal;
 import io.epochstore.core.format.metadata.MetadataView;
-import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.state.segment.CommitTimeBound;
@@ -28,7 +27,7 @@ final class GraceSweep {
     }
 
     /** Reads the next page of the index, and returns the ends of the periods that have elapsed at the safe time {@code timeMillis}. Blocks. */
-    List<Supplier<CompletableFuture<Void>>> planEnds(RuleSet rules, long timeMillis) {
+    List<Supplier<CompletableFuture<Void>>> planEnds(RetentionRules rules, long timeMillis) {
         List<Map.Entry<Long, Long>> page = context.host()
                 .readDurable(version -> version.metadata()
                         .scanGracePeriods(nextSegmentId)
@@ -42,9 +41,11 @@ final class GraceSweep {
         return context.host().readDurable(version -> {
             List<Supplier<CompletableFuture<Void>>> ends = new ArrayList<>();
             MetadataView rows = version.metadata();
-            context.lookUpInParallel("grace-lookup", dueIds, rows::getSegment).stream()
+            List<SegmentRow> candidates = context.lookUpInParallel("grace-lookup", dueIds, rows::getSegment).stream()
                     .flatMap(Optional::stream)
-                    .filter(segment -> !rules.isHeld(segment.name()) && !segment.isSuspended())
+                    .filter(segment -> !segment.isSuspended())
+                    .toList();
+            rules.selectCandidates(candidates, (found, segment) -> !found.isHeld(segment.name()))
                     .forEach(segment -> findElapsedOffset(rows, segment, timeMillis)
                             .ifPresent(offset ->
                                     ends.add(() -> context.host().endGracePeriods(segment.segmentId(), offset))));

@@ -13,11 +13,11 @@ import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.RetentionRow;
-import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.maintenance.gc.GcSettings;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
+import io.epochstore.core.state.segment.NodeRuleCache;
 import io.epochstore.core.write.checkpoint.Transaction;
 import io.epochstore.core.write.checkpoint.Urgency;
 import java.time.Duration;
@@ -56,6 +56,7 @@ public final class RetentionEnforcer {
     private final MaintenanceLoop loop;
     private final TruncationGate gate;
     private final PartitionGuard.RetentionFilter partitionFilter;
+    private final RetentionRules rules;
     private final EmptySegmentSweep emptySegments;
     private final GraceSweep gracePeriods;
 
@@ -64,7 +65,6 @@ public final class RetentionEnforcer {
     // Confined to the loop.
     private CompletableFuture<?> pendingReschedule = CompletableFuture.completedFuture(null);
     private boolean queueComplete;
-    private RuleSet cachedRules = RuleSet.EMPTY;
 
     /** The position in the entries that are due immediately; empty before the first pass. */
     private OptionalLong nextSegmentId = OptionalLong.empty();
@@ -77,7 +77,9 @@ public final class RetentionEnforcer {
             GcSettings settings,
             ExpiryClock clock,
             TruncationGate gate,
-            PartitionGuard.RetentionFilter partitionFilter) {
+            PartitionGuard.RetentionFilter partitionFilter,
+            NodeRuleCache.EpochRules ruleCache) {
+        this.rules = new RetentionRules(context.host(), ruleCache);
         this.context = context;
         this.settings = settings;
         this.clock = clock;
@@ -116,9 +118,7 @@ public final class RetentionEnforcer {
                 .toList();
         List<Evaluation> evaluations = readRows(rows ->
                 context.lookUpInParallel("retention-lookup", entries, entry -> evaluateEntry(rows, entry, timeMillis)));
-        RuleSet rules = loadRules();
-        Map<Boolean, List<Evaluation>> dueByIsPartition = evaluations.stream()
-                .filter(evaluation -> isTruncationDue(evaluation, rules))
+        Map<Boolean, List<Evaluation>> dueByIsPartition = selectDueTruncations(evaluations).stream()
                 .collect(Collectors.partitioningBy(evaluation -> KafkaSegments.isPartition(
                         evaluation.segment().orElseThrow().name())));
         runTruncations(dueByIsPartition.getOrDefault(false, List.of()));
@@ -220,20 +220,18 @@ public final class RetentionEnforcer {
                 entry, row, offset, dueTimeMillis <= timeMillis + pollMillis ? IMMEDIATELY : dueTimeMillis);
     }
 
-    /** Decodes the rules only after they have changed. The state machine checks them again, so an outdated copy removes nothing. */
-    private RuleSet loadRules() {
-        cachedRules = readRows(rows ->
-                rows.getCounter(Counter.RULES_VERSION) == cachedRules.getVersion() ? cachedRules : rows.loadRules());
-        return cachedRules;
-    }
-
     /** A held segment stays due, so the first pass after its release truncates it. */
-    private static boolean isTruncationDue(Evaluation evaluation, RuleSet rules) {
-        return evaluation
-                .segment()
-                .filter(segment ->
-                        evaluation.truncationOffset() > segment.startOffset() && !rules.isHeld(segment.name()))
-                .isPresent();
+    private List<Evaluation> selectDueTruncations(List<Evaluation> evaluations) {
+        List<Evaluation> candidates = evaluations.stream()
+                .filter(evaluation -> evaluation
+                        .segment()
+                        .filter(segment -> evaluation.truncationOffset() > segment.startOffset())
+                        .isPresent())
+                .toList();
+        return rules.selectCandidates(
+                candidates,
+                (found, evaluation) ->
+                        !found.isHeld(evaluation.segment().orElseThrow().name()));
     }
 
     /** A partition that the filter omits stays due too. */

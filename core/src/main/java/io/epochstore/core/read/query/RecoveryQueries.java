@@ -16,12 +16,12 @@ import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.metadata.AttributeTables;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.Lineage;
-import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.read.range.ExtentReader;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.CommitTimeBound;
 import io.epochstore.core.state.segment.EventTimeIndex;
+import io.epochstore.core.state.segment.NodeRuleCache;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
@@ -34,6 +34,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Answers the queries of {@link RemovalStore} about recoverable bytes. Its segment ids are public. Thread-safe; methods block. */
@@ -43,10 +45,17 @@ public final class RecoveryQueries {
 
     private final EpochContext context;
     private final SegmentQueries queries;
+    private final NodeRuleCache.EpochRules rules;
     private final Lineage lineage;
     private final NameScope scope;
 
-    RecoveryQueries(EpochContext context, SegmentQueries queries, Lineage lineage, NameScope scope) {
+    RecoveryQueries(
+            EpochContext context,
+            SegmentQueries queries,
+            NodeRuleCache.EpochRules rules,
+            Lineage lineage,
+            NameScope scope) {
+        this.rules = rules;
         this.context = context;
         this.queries = queries;
         this.lineage = lineage;
@@ -72,20 +81,27 @@ public final class RecoveryQueries {
                     .distinct()
                     .limit(RemovalStore.MAX_PAGE_SIZE)
                     .toList();
-            RuleSet rules = snapshot.loadRules();
+            List<SegmentRow> rows = Lists.partition(segmentIds, MAX_CONCURRENT_ROWS).stream()
+                    .flatMap(part -> snapshot.loadSegments(part).values().stream())
+                    .map(SegmentState::toRow)
+                    .filter(row -> !row.grace().isEmpty() && row.name().startsWith(prefix))
+                    .sorted(Comparator.comparingLong(SegmentRow::segmentId))
+                    .toList();
+            Set<String> heldNames = rules.readRules(
+                    snapshot,
+                    found -> rows.stream()
+                            .map(SegmentRow::name)
+                            .filter(found::isHeld)
+                            .collect(Collectors.toSet()));
             return new RemovalStore.Page<>(
-                    Lists.partition(segmentIds, MAX_CONCURRENT_ROWS).stream()
-                            .flatMap(part -> snapshot.loadSegments(part).values().stream())
-                            .map(SegmentState::toRow)
-                            .filter(row -> !row.grace().isEmpty() && row.name().startsWith(prefix))
-                            .sorted(Comparator.comparingLong(SegmentRow::segmentId))
+                    rows.stream()
                             .map(row -> new RemovalStore.Recoverable(
                                     lineage.toPublicId(row.segmentId()),
                                     row.name(),
                                     row.isDeleted(),
                                     row.getStoredStartOffset(),
                                     row.length(),
-                                    rules.isHeld(row.name()),
+                                    heldNames.contains(row.name()),
                                     row.grace().listContiguousRemovals(row.length() - row.getRetainedBytes()),
                                     row.isImportOpen()))
                             .toList(),

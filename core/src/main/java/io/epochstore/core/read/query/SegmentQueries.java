@@ -22,10 +22,11 @@ import io.epochstore.core.read.range.SegmentReader;
 import io.epochstore.core.read.range.SegmentReaders;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OwnershipConfirmer;
-import io.epochstore.core.state.segment.AttributeRows;
+import io.epochstore.core.state.segment.AttributeScanner;
 import io.epochstore.core.state.segment.CommitTimeBound;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.EventTimeIndex;
+import io.epochstore.core.state.segment.NodeRuleCache;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
@@ -40,7 +41,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Answers the read-only requests of {@link io.epochstore.core.api.SegmentStore}. Thread-safe; methods block.
@@ -60,9 +60,17 @@ public final class SegmentQueries {
     private final CommittedState state;
     private final OwnershipConfirmer confirmer;
     private final SegmentReaders readers;
+    private final NodeRuleCache.EpochRules rules;
+    private final AttributeScanner attributeScanner;
 
     public SegmentQueries(
-            EpochContext context, CommittedState state, OwnershipConfirmer confirmer, SegmentReaders readers) {
+            EpochContext context,
+            CommittedState state,
+            OwnershipConfirmer confirmer,
+            SegmentReaders readers,
+            NodeRuleCache.EpochRules rules) {
+        this.rules = rules;
+        this.attributeScanner = new AttributeScanner(context.getScheduler());
         this.context = context;
         this.state = state;
         this.confirmer = confirmer;
@@ -117,18 +125,21 @@ public final class SegmentQueries {
                 .stream()
                 .flatMap(change -> change.getValue().map(id -> Map.entry(change.getKey(), id)).stream())
                 .collect(Comparators.least(limit, NAME_ORDER));
-        Stream<Map.Entry<String, Long>> stored = snapshot.tables()
-                .scanSegmentNames(prefix, afterName)
-                .filter(name -> !snapshot.isDeletedInLog(name.getValue()));
-        return Streams.stream(Iterators.mergeSorted(
-                        List.of(created.iterator(), stored.limit(limit).iterator()), NAME_ORDER))
+        List<Map.Entry<String, Long>> stored = snapshot.tables()
+                .runBoundedQuery(
+                        2L * Limits.MAX_NAME_BYTES * limit,
+                        tables -> tables.scanSegmentNames(prefix, afterName)
+                                .filter(name -> !snapshot.isDeletedInLog(name.getValue()))
+                                .limit(limit)
+                                .toList());
+        return Streams.stream(Iterators.mergeSorted(List.of(created.iterator(), stored.iterator()), NAME_ORDER))
                 .limit(limit)
                 .map(Map.Entry::getValue)
                 .toList();
     }
 
     public RecoveryQueries getRecoveryQueries(Lineage lineage, NameScope scope) {
-        return new RecoveryQueries(context, this, lineage, scope);
+        return new RecoveryQueries(context, this, rules, lineage, scope);
     }
 
     public UsageQueries getUsageQueries() {
@@ -137,8 +148,10 @@ public final class SegmentQueries {
 
     public List<SegmentRule> listRules(NameScope scope) {
         Rejections.checkAccess("", scope);
-        return readLinearizably(
-                snapshot -> snapshot.loadRules().getRulesById().values().asList());
+        // The confirmation comes first, so that no query holds the rules while it waits.
+        context.getScheduler().await(confirmer.confirmRead());
+        return state.read(snapshot -> rules.readRules(
+                snapshot, found -> List.copyOf(found.getRulesById().values())));
     }
 
     public long findOffset(long segmentId, long timeMillis, NameScope scope) {
@@ -176,14 +189,15 @@ public final class SegmentQueries {
         }
     }
 
-    private static Function<Snapshot, AttributeScan> planScan(
+    private Function<Snapshot, AttributeScan> planScan(
             Function<Snapshot, SegmentState> findSegment, AttributeRange range, int limit) {
         Rejections.checkAttributeRange(range);
         Rejections.checkAtLeast("limit", limit, 1);
         Rejections.checkAtMost("limit", limit, Limits.MAX_ATTRIBUTE_PAGE_SIZE);
         return snapshot -> {
             SegmentState segment = findSegment.apply(snapshot);
-            return new AttributeScan(segment.toInfo(), AttributeRows.scanDescending(snapshot, segment, range, limit));
+            return new AttributeScan(
+                    segment.toInfo(), attributeScanner.scanDescending(snapshot, segment, range, limit));
         };
     }
 
@@ -191,7 +205,7 @@ public final class SegmentQueries {
         Rejections.checkAtLeast("sinceMillis", sinceMillis, 0);
         Rejections.checkAtLeast("untilMillis", untilMillis, sinceMillis);
         return readLinearizably(snapshot -> EventTimeIndex.findRange(
-                snapshot, snapshot.requireSegment(segmentId, scope), sinceMillis, untilMillis));
+                attributeScanner, snapshot, snapshot.requireSegment(segmentId, scope), sinceMillis, untilMillis));
     }
 
     public RangeRead openRead(long segmentId, long offset, long maxLength, NameScope scope, String tenant) {

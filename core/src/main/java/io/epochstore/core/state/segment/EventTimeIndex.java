@@ -54,16 +54,17 @@ public final class EventTimeIndex {
     }
 
     /** Implements {@link io.epochstore.core.api.SegmentStore#findEventTimeRange}. Blocks. */
-    public static OffsetRange findRange(Snapshot snapshot, SegmentState segment, long sinceMillis, long untilMillis) {
-        Optional<AttributeValue> state = findFloor(snapshot, segment, STATE_KEY.toRange());
+    public static OffsetRange findRange(
+            AttributeScanner scanner, Snapshot snapshot, SegmentState segment, long sinceMillis, long untilMillis) {
+        Optional<AttributeValue> state = findFloor(scanner, snapshot, segment, STATE_KEY.toRange());
         if (state.isEmpty() && segment.getLength() > 0) {
             throw Rejections.newInvalidArgument("no append of the segment has an event time");
         }
         long maxTimeMillis = state.orElse(INITIAL_STATE).getLong(0);
         long startOffset = sinceMillis > maxTimeMillis
                 ? segment.getLength()
-                : findOffset(snapshot, segment, STARTS_NAMESPACE, sinceMillis);
-        long endOffset = findOffset(snapshot, segment, ENDS_NAMESPACE, untilMillis - 1);
+                : findOffset(scanner, snapshot, segment, STARTS_NAMESPACE, sinceMillis);
+        long endOffset = findOffset(scanner, snapshot, segment, ENDS_NAMESPACE, untilMillis - 1);
         return new OffsetRange(startOffset, Math.max(startOffset, endOffset));
     }
 
@@ -83,14 +84,16 @@ public final class EventTimeIndex {
                         endOffset));
     }
 
-    private static long findOffset(Snapshot snapshot, SegmentState segment, long namespace, long timeMillis) {
-        return findFloor(snapshot, segment, AttributeRange.upTo(namespace, timeMillis))
+    private static long findOffset(
+            AttributeScanner scanner, Snapshot snapshot, SegmentState segment, long namespace, long timeMillis) {
+        return findFloor(scanner, snapshot, segment, AttributeRange.upTo(namespace, timeMillis))
                 .map(entry -> Math.max(segment.getStartOffset(), entry.getLong(0)))
                 .orElse(segment.getStartOffset());
     }
 
-    private static Optional<AttributeValue> findFloor(Snapshot snapshot, SegmentState segment, AttributeRange range) {
-        return AttributeRows.scanDescending(snapshot, segment, range, 1).stream()
+    private static Optional<AttributeValue> findFloor(
+            AttributeScanner scanner, Snapshot snapshot, SegmentState segment, AttributeRange range) {
+        return scanner.scanDescending(snapshot, segment, range, 1).stream()
                 .findFirst()
                 .map(Attribute::value);
     }

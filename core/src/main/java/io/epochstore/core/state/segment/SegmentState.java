@@ -56,11 +56,11 @@ public final class SegmentState {
 
     /** Applies this segment's part of a committed log chunk. */
     void replay(SegmentOperations section) {
-        if (section.getControlOperations().isEmpty()) {
-            appendBytes(section.startOffset(), section.payloadLength());
-        } else {
+        if (isDeleted() || section.hasSegmentControls()) {
             section.decodeOperations()
                     .forEach(operation -> apply(operation, section.header().commitTimeMillis()));
+        } else if (section.payloadLength() > 0) {
+            appendBytes(section.startOffset(), section.payloadLength());
         }
         if (section.payloadLength() > 0) {
             lastCommitTimeMillis = section.header().commitTimeMillis();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Ordering;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Streams;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.SegmentRule;
@@ -19,12 +20,13 @@ import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.SegmentRow;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -38,6 +40,8 @@ import java.util.stream.Stream;
  * @param log the committed chunks that directly follow the checkpoint of {@code tables}, oldest first
  */
 public record Snapshot(MetadataView tables, List<LiveChunk> log) {
+    private static final int SCAN_PAGE_SIZE = 1024;
+
     public Snapshot {
         log = List.copyOf(log);
     }
@@ -93,25 +97,39 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         return scanSegments(0);
     }
 
-    /** Like {@link #scanSegments()}, from {@code firstSegmentId} on. */
+    /** Like {@link #scanSegments()}, from {@code firstSegmentId} on. It holds one page of the segments that the log changes. */
     public Stream<SegmentRow> scanSegments(long firstSegmentId) {
-        Map<Long, SegmentState> changed = loadSegments(log.stream()
-                .flatMap(chunk -> chunk.getHeader().segments().stream())
-                .map(SegmentOperations::segmentId)
-                .filter(segmentId -> segmentId >= firstSegmentId)
-                .distinct()
-                .toList());
         Comparator<SegmentRow> idOrder = Comparator.comparingLong(SegmentRow::segmentId);
-        return Streams.stream(Iterators.mergeSorted(
-                List.of(
-                        tables.scanSegments(firstSegmentId)
-                                .filter(row -> !changed.containsKey(row.segmentId()))
-                                .iterator(),
-                        changed.values().stream()
-                                .map(SegmentState::toRow)
-                                .sorted(idOrder)
-                                .iterator()),
-                idOrder));
+        Iterator<SegmentRow> changed = Iterators.concat(Iterators.transform(
+                Iterators.partition(iterateChangedIds(firstSegmentId), SCAN_PAGE_SIZE),
+                segmentIds -> loadSegments(segmentIds).values().stream()
+                        .map(SegmentState::toRow)
+                        .sorted(idOrder)
+                        .iterator()));
+        PeekingIterator<Long> changedIds = Iterators.peekingIterator(iterateChangedIds(firstSegmentId));
+        Iterator<SegmentRow> unchanged =
+                Iterators.filter(tables.scanSegments(firstSegmentId).iterator(), row -> {
+                    while (changedIds.hasNext() && requireNonNull(changedIds.peek()) < row.segmentId()) {
+                        changedIds.next();
+                    }
+                    return !changedIds.hasNext() || requireNonNull(changedIds.peek()) != row.segmentId();
+                });
+        return Streams.stream(Iterators.mergeSorted(List.of(unchanged, changed), idOrder));
+    }
+
+    /** Returns the distinct ids of the segments in the log from {@code firstSegmentId} on, in ascending order. */
+    private Iterator<Long> iterateChangedIds(long firstSegmentId) {
+        Iterator<Long> segmentIds = Iterators.mergeSorted(
+                log.stream()
+                        .map(chunk -> Iterators.transform(
+                                chunk.getHeader()
+                                        .sliceSegments(firstSegmentId, Long.MAX_VALUE)
+                                        .iterator(),
+                                SegmentOperations::segmentId))
+                        .toList(),
+                Comparator.naturalOrder());
+        var previousId = new AtomicLong(-1);
+        return Iterators.filter(segmentIds, segmentId -> previousId.getAndSet(segmentId) != segmentId);
     }
 
     Map<Long, SegmentState> loadStoredSegments(List<Long> segmentIds) {
@@ -200,12 +218,21 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
                         .toList());
     }
 
+    /** Returns the version of {@link #loadRules} without reading the rules. */
+    public long loadRulesVersion() {
+        return log.reversed().stream()
+                .flatMap(chunk -> chunk.getHeader().getRuleChanges().reversed().stream())
+                .map(LogOperation.ChangeRule::version)
+                .findFirst()
+                .orElseGet(() -> Math.max(RuleSet.FIRST_VERSION, tables.getCounter(Counter.RULES_VERSION)));
+    }
+
     /** Returns {@code base} after {@code changes}, which are in commit order. */
     public static RuleSet applyRuleChanges(RuleSet base, List<LogOperation.ChangeRule> changes) {
         if (changes.isEmpty()) {
             return base;
         }
-        Map<Long, SegmentRule> rules = new TreeMap<>(base.getRulesById());
+        Map<Long, SegmentRule> rules = base.getRulesById();
         changes.forEach(
                 change -> rules.compute(change.ruleId(), (_, _) -> change.rule().orElse(null)));
         return new RuleSet(changes.getLast().version(), rules);

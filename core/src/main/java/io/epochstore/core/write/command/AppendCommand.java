@@ -59,6 +59,8 @@ public final class AppendCommand extends Command<AppendResults> {
                 validPayloadBytes += appends.getLength(index);
             } catch (ContainerException rejection) {
                 results.setOutcome(index, toFailure(rejection));
+                // Its metadata may have any size, and is not charged.
+                appends.removeMetadata(index);
             }
         }
         Rejections.checkAtMost("batch payload size", validPayloadBytes, Limits.MAX_BATCH_BYTES);
@@ -94,7 +96,7 @@ public final class AppendCommand extends Command<AppendResults> {
         rows.segments.pinSegments(appends, serial);
         for (int index = 0; appends.hasMetadata() && index < appends.getCount(); index++) {
             AppendMetadata metadata = appends.getMetadata(index);
-            if (metadata != null && results.getFailure(index) == null) {
+            if (metadata != null) {
                 AttributeMachine.pinRows(rows, appends.getSegmentId(index), metadata, serial);
             }
         }

@@ -23,7 +23,7 @@ record AttributeMachine(GroupCommit log, CachedRows rows) {
     static long validateMetadata(AppendMetadata metadata, boolean hasAppend) {
         AttributeUpdate update = metadata.update();
         Rejections.checkAttributeUpdate(update, hasAppend);
-        long chargeBytes = Charges.computeForAttributes(update);
+        long chargeBytes = Charges.computeForAttributes(update.getItemCount(), update.sumValueBytes());
         if (metadata.eventTimeMillis().isPresent()) {
             Rejections.checkAtLeast(
                     "eventTimeMillis", metadata.eventTimeMillis().getAsLong(), 0);
@@ -52,7 +52,8 @@ record AttributeMachine(GroupCommit log, CachedRows rows) {
         List<LogOperation.AttributeOperation> operations = new ArrayList<>();
         addOperations(segmentId, metadata.update(), offsets, operations);
         metadata.eventTimeMillis().ifPresent(timeMillis -> {
-            Optional<AttributeValue> state = rows.attributes.findValue(segment, EventTimeIndex.STATE_KEY);
+            // The state is short enough to be its own fingerprint.
+            Optional<AttributeValue> state = rows.attributes.findFingerprint(segment, EventTimeIndex.STATE_KEY);
             addOperations(segmentId, EventTimeIndex.planUpdate(state, timeMillis, offsets), offsets, operations);
         });
         return operations;
@@ -68,8 +69,8 @@ record AttributeMachine(GroupCommit log, CachedRows rows) {
     private void checkConditions(SegmentState segment, List<AttributeUpdate.Condition> conditions) {
         for (int index = 0; index < conditions.size(); index++) {
             AttributeUpdate.Condition condition = conditions.get(index);
-            Optional<AttributeValue> value = rows.attributes.findValue(segment, condition.key());
-            if (!value.equals(condition.expectedValue())) {
+            Optional<AttributeValue> fingerprint = rows.attributes.findFingerprint(segment, condition.key());
+            if (!fingerprint.equals(condition.expectedValue().map(AttributeValue::computeFingerprint))) {
                 throw new ContainerException(
                         ErrorCode.ATTRIBUTE_MISMATCH,
                         "condition %d does not hold: attribute %d in namespace %d of segment %d %s"
@@ -78,7 +79,7 @@ record AttributeMachine(GroupCommit log, CachedRows rows) {
                                         condition.key().index(),
                                         condition.key().namespace(),
                                         segment.getId(),
-                                        value.isEmpty() ? "is absent" : "has another value"),
+                                        fingerprint.isEmpty() ? "is absent" : "has another value"),
                         index);
             }
         }

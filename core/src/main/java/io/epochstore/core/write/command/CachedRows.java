@@ -1,5 +1,6 @@
 package io.epochstore.core.write.command;
 
+import io.epochstore.core.state.segment.NodeRuleCache;
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -11,49 +12,47 @@ final class CachedRows implements AutoCloseable {
     /** Only a repeated creation finds its name cached. */
     private static final int MAX_NAME_COUNT = 1024;
 
-    /** A range deletion scans all cached attributes. */
     private static final int MAX_ATTRIBUTE_COUNT = 16_384;
 
     final SegmentRows segments;
     final NameRows names;
     final WriterRows writers;
     final AttributeCache attributes;
-    final RuleCache rules = new RuleCache();
+    final RuleCache rules;
 
     private final RowTable<?, ?>[] tables;
     private final RowCacheBudget.Share share;
 
     /** Takes ownership of {@code share}. */
-    CachedRows(int containerId, int maxRowCount, long hashSeed, RowCacheBudget.Share share) {
+    CachedRows(
+            int containerId,
+            int maxRowCount,
+            long hashSeed,
+            RowCacheBudget.Share share,
+            NodeRuleCache.EpochRules epochRules) {
+        rules = new RuleCache(epochRules);
         this.share = share;
         segments = new SegmentRows(containerId, maxRowCount, hashSeed);
         names = new NameRows(Math.min(maxRowCount, MAX_NAME_COUNT), hashSeed);
         writers = new WriterRows(maxRowCount, hashSeed);
         attributes = new AttributeCache(Math.min(maxRowCount, MAX_ATTRIBUTE_COUNT), hashSeed);
-        tables = new RowTable<?, ?>[] {segments, names, writers, attributes, rules};
+        tables = new RowTable<?, ?>[] {segments, names, writers, attributes};
     }
 
     boolean hasUnloadedRows() {
-        return segments.hasUnloaded()
-                || names.hasUnloaded()
-                || writers.hasUnloaded()
-                || attributes.hasUnloaded()
-                || rules.hasUnloaded();
+        return segments.hasUnloaded() || names.hasUnloaded() || writers.hasUnloaded() || attributes.hasUnloaded();
     }
 
     /** Returns the load of the rows pinned since the previous call. */
     RowLoad planLoad() {
         return new RowLoad(
-                segments.takeUnloaded(),
-                names.takeUnloaded(),
-                writers.takeUnloaded(),
-                attributes.takeUnloaded(),
-                rules.takeUnloaded());
+                segments.takeUnloaded(), names.takeUnloaded(), writers.takeUnloaded(), attributes.takeUnloaded());
     }
 
     /** Takes the excess from the largest table first, so that short-lived writers do not displace their segments. */
     void evictRows(long committedCommandSerial) {
         attributes.removeCommittedDeletions(committedCommandSerial);
+        rules.removeCommittedChanges(committedCommandSerial);
         long targetBytes = getSizeBytes() - share.updateSize(getSizeBytes());
         Arrays.sort(tables, LARGEST_FIRST);
         for (RowTable<?, ?> table : tables) {
@@ -69,10 +68,6 @@ final class CachedRows implements AutoCloseable {
     }
 
     private long getSizeBytes() {
-        return segments.getSizeBytes()
-                + names.getSizeBytes()
-                + writers.getSizeBytes()
-                + attributes.getSizeBytes()
-                + rules.getSizeBytes();
+        return segments.getSizeBytes() + names.getSizeBytes() + writers.getSizeBytes() + attributes.getSizeBytes();
     }
 }

@@ -85,7 +85,7 @@ public final class ChangeRulesCommand extends Command<Long> {
     }
 
     private List<LogOperation.ChangeRule> planChanges(RuleSet current) {
-        long ruleCount = current.getRulesById().size()
+        long ruleCount = (long) current.getRuleCount()
                 + rules.stream()
                         .filter(rule -> current.findId(rule.key()).isEmpty())
                         .count()

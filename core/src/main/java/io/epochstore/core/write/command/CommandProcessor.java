@@ -7,6 +7,7 @@ import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.MemoryAccount;
+import io.epochstore.core.state.segment.NodeRuleCache;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.write.commit.CommitSettings;
 import io.epochstore.core.write.commit.GroupCommit;
@@ -22,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * Applies an epoch's commands strictly in arrival order. Confined to the epoch's executor.
  *
  * <p>The rows that a command lacks start to load when it arrives, so the loads of queued commands overlap. The queue
- * stops while its head waits for rows or for room in the log; admission to the {@link MemoryAccount} bounds it.
+ * stops while its head waits for rows, for the rules or for room in the log; admission to the {@link MemoryAccount} bounds it.
  */
 public final class CommandProcessor {
     private static final int MAX_CONCURRENT_LOADS = 4;
@@ -42,6 +43,7 @@ public final class CommandProcessor {
     private long nextSerial = 1;
     private int runningLoadCount;
 
+    private boolean isLoadingRules;
     private boolean stopped;
 
     private record LoadResult(Runnable installRows, Optional<Snapshot.Counters> counters) {}
@@ -53,6 +55,7 @@ public final class CommandProcessor {
             CommittedState state,
             NameVersions nameVersions,
             RowCacheBudget rowBudget,
+            NodeRuleCache.EpochRules rules,
             GroupCommit log) {
         this.context = context;
         this.state = state;
@@ -61,7 +64,8 @@ public final class CommandProcessor {
                 context.store().containerId(),
                 settings.cachedRowCount(),
                 context.environment().random().nextLong(),
-                rowBudget.openShare(() -> context.executor().execute(this::processQueue)));
+                rowBudget.openShare(() -> context.executor().execute(this::processQueue)),
+                rules);
         duplicateResolver = new DuplicateResolver(context, state);
         machine = new StateMachine(log, duplicateResolver, context.store().containerId(), nameVersions, rows);
     }
@@ -116,12 +120,49 @@ public final class CommandProcessor {
 
     private void applyLoadedCommands() {
         long endSerial = blockedSerials.isEmpty() ? nextSerial : blockedSerials.first();
-        for (long serial = nextSerial - queue.size(); serial < endSerial && log.hasRoom(); serial++) {
+        for (long serial = nextSerial - queue.size();
+                serial < endSerial && log.hasRoom() && !isLoadingRules;
+                serial++) {
+            if (!rows.rules.tryPrepareCommand(serial)) {
+                startRuleLoad();
+                break;
+            }
             Command<?> command = queue.removeFirst();
             log.beginRequest(command, serial);
             command.execute(machine, serial);
             log.endRequest();
         }
+        rows.rules.releaseRules();
+    }
+
+    /** The task keeps the memory of the loaded rules until the waiting commands have used them. */
+    private void startRuleLoad() {
+        isLoadingRules = true;
+        RuleCache.Load load = rows.rules.planLoad();
+        context.startTask("load-rules", () -> {
+            try {
+                var _ = state.read(
+                        snapshot -> load.readRules(snapshot, rules -> finishRuleLoad(() -> load.installRules(rules))));
+            } catch (CorruptObjectException failure) {
+                finishRuleLoad(() -> load.installFailure(context.damage().toMutationError(failure)));
+            }
+        });
+    }
+
+    /** Runs {@code installResult} and the waiting commands on the executor, and blocks meanwhile. */
+    private void finishRuleLoad(Runnable installResult) {
+        var finished = new CompletableFuture<Void>();
+        context.executor().execute(() -> {
+            try {
+                installResult.run();
+                isLoadingRules = false;
+                processQueue();
+            } finally {
+                rows.rules.releaseRules();
+                finished.complete(null);
+            }
+        });
+        context.getScheduler().await(finished);
     }
 
     private void startLoad() {
@@ -159,6 +200,7 @@ public final class CommandProcessor {
         stopped = true;
         List<Command<?>> unapplied = List.copyOf(queue);
         queue.clear();
+        rows.rules.unpinRules();
         return unapplied;
     }
 

@@ -3,12 +3,13 @@ package io.epochstore.core.write.command;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.ImmutableLongArray;
+import com.google.common.primitives.Longs;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.state.segment.Rejections;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Recognizes a create request that may precede a deletion of its name, without a stored row for each deleted name.
@@ -24,7 +25,8 @@ public final class NameVersions {
     /** The limits on journal records and on the live log keep an epoch near 2^21 slots at most. */
     private static final long VERSIONS_PER_EPOCH = 1L << 28;
 
-    private final long[] minimumVersions = new long[HASH_BUCKET_COUNT];
+    /** Has one element while all buckets have the same version, because a node may serve thousands of containers. */
+    private long[] minimumVersions;
 
     /**
      * Continues with {@code grantedVersions}, the final {@link #listMinimumVersions} of the preceding epoch. Without those,
@@ -32,10 +34,11 @@ public final class NameVersions {
      */
     public NameVersions(LogKey logStart, List<LogHeader> inheritedLog, List<Long> grantedVersions) {
         if (grantedVersions.size() == HASH_BUCKET_COUNT) {
-            Arrays.setAll(minimumVersions, grantedVersions::get);
+            boolean areEqual = grantedVersions.stream().allMatch(grantedVersions.getFirst()::equals);
+            minimumVersions = Longs.toArray(areEqual ? grantedVersions.subList(0, 1) : grantedVersions);
             return;
         }
-        Arrays.fill(minimumVersions, toVersion(logStart));
+        minimumVersions = new long[] {toVersion(logStart)};
         for (LogHeader header : inheritedLog) {
             for (LogOperation operation : header.getControlOperations()) {
                 if (operation instanceof LogOperation.DeleteSegment deletion) {
@@ -46,11 +49,19 @@ public final class NameVersions {
     }
 
     public List<Long> listMinimumVersions() {
-        return ImmutableLongArray.copyOf(minimumVersions).asList();
+        return ImmutableLongArray.copyOf(IntStream.range(0, HASH_BUCKET_COUNT).mapToLong(this::getMinimumVersion))
+                .asList();
     }
 
     void recordDeletion(String name, LogKey slot) {
+        if (minimumVersions.length < HASH_BUCKET_COUNT) {
+            minimumVersions = Longs.toArray(listMinimumVersions());
+        }
         minimumVersions[getBucketIndex(name)] = toVersion(slot) + 1;
+    }
+
+    private long getMinimumVersion(int bucketIndex) {
+        return minimumVersions[bucketIndex % minimumVersions.length];
     }
 
     /**
@@ -58,7 +69,7 @@ public final class NameVersions {
      * so it can already state the version that follows the deletion.
      */
     void checkVersion(String name, long version, LogKey openSlot) {
-        long minimumVersion = minimumVersions[getBucketIndex(name)];
+        long minimumVersion = getMinimumVersion(getBucketIndex(name));
         long currentVersion = toVersion(openSlot) + 1 == minimumVersion ? minimumVersion : toVersion(openSlot);
         if (version <= 0
                 || computeDistance(minimumVersion, version) > computeDistance(minimumVersion, currentVersion)) {

@@ -1,5 +1,6 @@
 package io.epochstore.core.write.command;
 
+import io.epochstore.core.state.segment.NodeRuleCache;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,8 +16,20 @@ public final class RowCacheBudget {
     private final AtomicLong usedBytes = new AtomicLong();
     private final List<Share> shares = new CopyOnWriteArrayList<>();
 
+    private final NodeRuleCache ruleCache;
+
     public RowCacheBudget(long capacityBytes) {
         this.capacityBytes = capacityBytes;
+        ruleCache = new NodeRuleCache(capacityBytes / 2);
+    }
+
+    /** Returns the cache of rules, to which rows yield up to half of the capacity. */
+    public NodeRuleCache getRuleCache() {
+        return ruleCache;
+    }
+
+    private long getRowCapacityBytes() {
+        return capacityBytes - ruleCache.getUsedBytes();
     }
 
     /** Adds a container. {@code scheduleEviction} runs on any thread, and must lead to a call of {@link Share#updateSize}. */
@@ -42,7 +55,7 @@ public final class RowCacheBudget {
             boolean grown = newSizeBytes > sizeBytes;
             setSize(newSizeBytes);
             long excessBytes = computeExcessBytes();
-            if (grown && usedBytes.get() - excessBytes > capacityBytes) {
+            if (grown && usedBytes.get() - excessBytes > getRowCapacityBytes()) {
                 shares.forEach(Share::scheduleEvictionIfExcessive);
             }
             return excessBytes;
@@ -63,8 +76,9 @@ public final class RowCacheBudget {
         }
 
         private long computeExcessBytes() {
-            long equalShareBytes = capacityBytes / Math.max(1, shares.size());
-            return Math.max(0, Math.min(usedBytes.get() - capacityBytes, sizeBytes - equalShareBytes));
+            long rowCapacityBytes = getRowCapacityBytes();
+            long equalShareBytes = rowCapacityBytes / Math.max(1, shares.size());
+            return Math.max(0, Math.min(usedBytes.get() - rowCapacityBytes, sizeBytes - equalShareBytes));
         }
 
         private void scheduleEvictionIfExcessive() {

@@ -6,7 +6,6 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.metadata.AttributeTables;
-import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.AttributeRows;
 import io.epochstore.core.state.segment.CommittedState;
@@ -25,8 +24,7 @@ record RowLoad(
         RowTable.Load<Long, SegmentState> segments,
         RowTable.Load<String, NameRows.Binding> names,
         RowTable.Load<WriterKey, WriterState> writers,
-        RowTable.Load<AttributeTables.Key, Attribute> attributes,
-        RowTable.Load<Integer, RuleSet> rules) {
+        RowTable.Load<AttributeTables.Key, Attribute> attributes) {
     private static final int MAX_CONCURRENT_ROW_READS = 256;
 
     /**
@@ -37,8 +35,7 @@ record RowLoad(
         List<Supplier<Runnable>> reads = new ArrayList<>();
         addRead(reads, context, state, segments, Snapshot::loadSegments);
         addRead(reads, context, state, writers, Snapshot::loadWriters);
-        addRead(reads, context, state, attributes, AttributeRows::loadAll);
-        addRead(reads, context, state, rules, RuleCache::loadRules);
+        addRead(reads, context, state, attributes, AttributeRows::loadFingerprints);
         addRead(reads, context, state, names, RowLoad::loadNames);
         // Each kind of row has its own table blocks, whose GETs would otherwise be serial.
         List<Runnable> actions =
@@ -84,7 +81,6 @@ record RowLoad(
         names.installFailure(failure);
         writers.installFailure(failure);
         attributes.installFailure(failure);
-        rules.installFailure(failure);
     }
 
     private static Map<String, NameRows.Binding> loadNames(Snapshot snapshot, List<String> names) {

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Once the table is full, most new rows are <em>transient</em>: they are evicted first, unless they are used again meanwhile.
  * Segments that take turns would otherwise each evict the row that is needed next, and none would ever hit (bimodal insertion).
  */
-abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, AttributeCache, RuleCache {
+abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, AttributeCache {
     private static final int CONTROL = 0;
     private static final int FIRST_KEY = 1;
     private static final int MIN_CAPACITY = 16;
@@ -105,6 +104,9 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
         return 0;
     }
 
+    /** Runs before {@code row} leaves the table. */
+    void onEviction(int row) {}
+
     /** Keeps the row of {@code key} resident until command {@code commandSerial} has committed. */
     final void pin(K key, long commandSerial) {
         if (pinRow(findOrInsertRow(key), commandSerial)) {
@@ -135,13 +137,9 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
         pinRow(row, commandSerial);
     }
 
-    /** Records the absence of every row whose key is selected, loaded or not. It scans the whole table, and pins nothing. */
-    final void clearRows(Predicate<Key> isSelected) {
-        for (int row = 0; row < rowCount; row++) {
-            if (isSelected.test(new Key(getKeyWord(row, 0), getKeyWord(row, 1), getKeyWord(row, 2)))) {
-                setRow(row, null);
-            }
-        }
+    /** Records the absence of the row of {@code key}, loaded or not, and does not pin it. */
+    final void clearRow(K key) {
+        setRow(findOrInsertRow(key), null);
     }
 
     final boolean isLoaded(int row) {
@@ -279,7 +277,7 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
         return (words[row * rowWords + CONTROL] & flag) != 0;
     }
 
-    private long getKeyWord(int row, int index) {
+    final long getKeyWord(int row, int index) {
         return index < keyWords ? words[row * rowWords + FIRST_KEY + index] : 0;
     }
 
@@ -345,6 +343,7 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
 
     /** Moves the last row to the index {@code row}. */
     private void removeRow(int row) {
+        onEviction(row);
         sizeBytes -= estimateRowBytes(row);
         removeSlot(findSlot(row));
         int lastRow = --rowCount;

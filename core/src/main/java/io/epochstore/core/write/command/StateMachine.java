@@ -126,7 +126,7 @@ final class StateMachine {
     }
 
     void changeRules(List<LogOperation.ChangeRule> changes, long commandSerial) {
-        rows.rules.putRules(Snapshot.applyRuleChanges(getRules(), changes), commandSerial);
+        rows.rules.applyChanges(changes, commandSerial);
         changes.forEach(log::addOperation);
     }
 

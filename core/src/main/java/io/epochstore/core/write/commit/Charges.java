@@ -1,8 +1,6 @@
 package io.epochstore.core.write.commit;
 
 import com.google.common.base.Utf8;
-import io.epochstore.core.api.AttributeUpdate;
-import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation;
@@ -37,8 +35,6 @@ public final class Charges {
     /** A condition, deletion or put of an attribute with its cached row, until its reply. */
     private static final int ATTRIBUTE_ITEM_BYTES = 2048;
 
-    private static final int PINNED_ATTRIBUTE_BYTES = 7 * Limits.MAX_ATTRIBUTE_VALUE_BYTES;
-
     private Charges() {}
 
     public static long computeForAppends(long appendCount, long payloadBytes) {
@@ -59,12 +55,6 @@ public final class Charges {
 
     public static long computeForOpenings(long writerCount) {
         return CALL_BYTES + writerCount * OPENING_BYTES;
-    }
-
-    /** Returns the charge of an update until its reply. The row that a condition pins may hold the largest value. */
-    public static long computeForAttributes(AttributeUpdate update) {
-        return computeForAttributes(update.getItemCount(), update.sumValueBytes())
-                + (long) update.conditions().size() * PINNED_ATTRIBUTE_BYTES;
     }
 
     public static long computeForAttributes(long itemCount, long valueBytes) {

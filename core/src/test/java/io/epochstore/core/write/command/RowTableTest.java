@@ -12,9 +12,11 @@ import io.epochstore.core.api.RetainedHeap;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.state.segment.NodeRuleCache;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.WriterState;
 import io.epochstore.core.write.commit.CommitSettings;
+import io.epochstore.runtime.SystemEnvironment;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -120,7 +122,11 @@ class RowTableTest {
     void defaultNodeCachesTwoHundredThousandSegmentsAndWritersWithinItsBudget() {
         long budgetBytes = HeapShare.ROWS.computeBytes(490L << 20);
         var cache = new CachedRows(
-                0, CommitSettings.DEFAULT.cachedRowCount(), 1, new RowCacheBudget(budgetBytes).openShare(() -> {}));
+                0,
+                CommitSettings.DEFAULT.cachedRowCount(),
+                1,
+                new RowCacheBudget(budgetBytes).openShare(() -> {}),
+                new NodeRuleCache(0).openEpoch(SystemEnvironment.create().scheduler()));
         var retention = new RetentionPolicy(Duration.ofDays(730).toMillis(), 0);
         LongFunction<WriterKey> getWriterKey = segmentId -> new WriterKey(segmentId, segmentId, segmentId);
 

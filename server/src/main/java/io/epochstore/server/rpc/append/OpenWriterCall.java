@@ -64,9 +64,9 @@ public final class OpenWriterCall {
                 .collect(Collectors.groupingBy(
                         index -> getContainerOfSegment(request.getWriters(index).getSegmentId())));
         // A container charges an item only until it has replied, but the call keeps that reply for its slowest
-        // container.
+        // container. It charges none while the call's receipts are verified.
         CallMemory memory = context.getMemory();
-        int chargeBytes = indexesByContainer.size() > 1 ? itemCount * REPLY_BYTES : 0;
+        int chargeBytes = indexesByContainer.size() > 1 || context.receipts().isPresent() ? itemCount * REPLY_BYTES : 0;
         boolean admitted = chargeBytes == 0 || memory.tryChargeWork(chargeBytes);
         var call = new OpenWriterCall(context, router, itemCount, replies -> {
             memory.releaseWork(admitted ? chargeBytes : 0);
@@ -84,9 +84,7 @@ public final class OpenWriterCall {
     private void refuseItems(int containerId, List<Integer> itemIndexes) {
         ErrorDetail error = router.toError(
                 containerId,
-                new ContainerException(
-                        ErrorCode.OVERLOADED,
-                        "OpenWriter calls that span containers hold their share of the calls budget"));
+                new ContainerException(ErrorCode.OVERLOADED, "OpenWriter calls hold their share of the calls budget"));
         addReplies(itemIndexes, _ -> OpenWriterReply.newBuilder().setError(error));
     }
 

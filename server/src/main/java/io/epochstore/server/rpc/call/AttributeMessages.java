@@ -2,6 +2,7 @@ package io.epochstore.server.rpc.call;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.core.api.AppendMetadata;
 import io.epochstore.core.api.Attribute;
@@ -25,6 +26,15 @@ public final class AttributeMessages {
         return new AppendMetadata(
                 toUpdate(annotation.getAttributes()),
                 Calls.toOptional(annotation.hasEventTimeMillis(), annotation.getEventTimeMillis()));
+    }
+
+    /** Decodes the encoding of an {@link AttributeChanges}. */
+    public static AttributeUpdate decodeUpdate(ByteString changes) {
+        try {
+            return toUpdate(AttributeChanges.parseFrom(changes));
+        } catch (InvalidProtocolBufferException failure) {
+            throw new IllegalArgumentException("changes is not an encoded AttributeChanges", failure);
+        }
     }
 
     public static AttributeUpdate toUpdate(AttributeChanges changes) {

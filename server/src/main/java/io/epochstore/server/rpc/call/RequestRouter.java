@@ -2,6 +2,7 @@ package io.epochstore.server.rpc.call;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.NameScope;
+import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
@@ -10,6 +11,7 @@ import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.host.RoutingTable;
 import io.epochstore.server.listener.CallControl;
+import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.metrics.NodeMetrics;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,8 @@ import java.util.function.Function;
 
 /** Finds the local container of a request, and redirects the requests of other containers. Thread-safe. */
 public final class RequestRouter {
+    private static final int WAITING_REQUEST_BYTES = ProtocolLimits.MAX_SIMPLE_REQUEST_BYTES;
+
     private final ContainerHost host;
     private final RoutingTable routingTable;
     private final NameScope scope;
@@ -91,9 +95,20 @@ public final class RequestRouter {
             CallContext call, int containerId, Function<Container, CompletableFuture<T>> operation) {
         Container container = getContainer(containerId);
         return call.receipts()
-                .map(receipts ->
-                        receipts.verifyAgainst(containerId, container).thenCompose(_ -> operation.apply(container)))
+                .map(receipts -> chargeWait(call.getMemory(), receipts.verifyAgainst(containerId, container))
+                        .thenCompose(_ -> operation.apply(container)))
                 .orElseGet(() -> operation.apply(container));
+    }
+
+    /** A request that awaits {@code verification} outlives its call, and no container has charged it yet. */
+    private static CompletableFuture<Void> chargeWait(CallMemory memory, CompletableFuture<Void> verification) {
+        if (verification.isDone()) {
+            return verification;
+        }
+        if (!memory.tryChargeWork(WAITING_REQUEST_BYTES)) {
+            throw new RequestException(ErrorReason.OVERLOADED, memory.describeRefusal());
+        }
+        return verification.whenComplete((_, _) -> memory.releaseWork(WAITING_REQUEST_BYTES));
     }
 
     public NodeMetrics getMetrics() {

@@ -17,6 +17,9 @@ import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.OffsetRange;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.state.segment.AttributeModel;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +112,80 @@ class AttributeTest {
 
             cluster.environment.scheduler().awaitCompletion(put);
             assertThat(put).isCompleted();
+        });
+    }
+
+    @Test
+    void conditionComparesEveryByteOfCachedAndLoadedValues() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("node");
+            long segmentId = cluster.createSegment(container, "truck").segmentId();
+            for (int sizeBytes : List.of(1, 31, 32, 33, Limits.MAX_ATTRIBUTE_VALUE_BYTES)) {
+                byte[] bytes = new byte[sizeBytes];
+                AttributeValue stored = AttributeValue.wrap(bytes.clone());
+                bytes[sizeBytes - 1] = 1;
+                cluster.await(container.updateAttributes(
+                        segmentId, AttributeUpdate.ofPuts(List.of(new AttributeUpdate.Put(KEY, stored)))));
+                // The value comes from the cache, then from the log, and then from the tables.
+                for (int source = 0; source < 3; source++) {
+                    cluster.await(container.updateAttributes(segmentId, createCondition(stored)));
+                    cluster.assertFailure(
+                            ErrorCode.ATTRIBUTE_MISMATCH,
+                            container.updateAttributes(segmentId, createCondition(AttributeValue.wrap(bytes))));
+                    if (sizeBytes >= 32) {
+                        cluster.assertFailure(
+                                ErrorCode.ATTRIBUTE_MISMATCH,
+                                container.updateAttributes(segmentId, createCondition(stored.computeFingerprint())));
+                    }
+                    if (source == 1) {
+                        cluster.await(container.checkpointNow());
+                    }
+                    container.close();
+                    container = cluster.openContainer("node");
+                }
+            }
+        });
+    }
+
+    @Test
+    void checkpointReadsTheBlocksOfRangeDeletionsInParallel() {
+        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+            Container first = cluster.openContainer("first");
+            long segmentId = cluster.createSegment(first, "truck").segmentId();
+            int rangeCount = 100;
+            AttributeValue value = AttributeValue.wrap(new byte[Limits.MAX_ATTRIBUTE_VALUE_BYTES]);
+            IntStream.range(0, rangeCount * 10)
+                    .mapToObj(index -> first.updateAttributes(
+                            segmentId,
+                            AttributeUpdate.ofPuts(
+                                    List.of(new AttributeUpdate.Put(new AttributeKey(0, index), value)))))
+                    .toList()
+                    .forEach(cluster::await);
+            cluster.await(first.checkpointNow());
+            Container container = cluster.openContainer("second");
+            cluster.await(container.updateAttributes(
+                    segmentId,
+                    new AttributeUpdate(
+                            List.of(),
+                            IntStream.range(0, rangeCount)
+                                    .mapToObj(index -> new AttributeRange(0, 10L * index, 10L * index + 1))
+                                    .toList(),
+                            List.of())));
+            Duration readDelay = Duration.ofMillis(500);
+            cluster.injectFault(
+                    request -> request.operation() == StoreRequest.Operation.READ
+                            && request.key().contains("/table/"),
+                    new StoreFault.Delay(readDelay));
+
+            long startNanos = cluster.environment.clock().nanoTime();
+            cluster.await(container.checkpointNow());
+
+            assertThat(Duration.ofNanos(cluster.environment.clock().nanoTime() - startNanos))
+                    .isLessThan(readDelay.multipliedBy(rangeCount / 3));
+            assertThat(cluster.await(container.scanAttributes(segmentId, new AttributeRange(0, 9, 12), 4))
+                            .attributes())
+                    .map(attribute -> attribute.key().index())
+                    .containsExactly(12L, 9L);
         });
     }
 
@@ -219,6 +297,11 @@ class AttributeTest {
                         .getAttributes()
                         .scanDescending(writer.segmentId(), WHOLE_NAMESPACE)
                         .count());
+    }
+
+    private static AttributeUpdate createCondition(AttributeValue expectedValue) {
+        return new AttributeUpdate(
+                List.of(new AttributeUpdate.Condition(KEY, Optional.of(expectedValue))), List.of(), List.of());
     }
 
     private static AttributeUpdate createDeletion(AttributeRange range) {

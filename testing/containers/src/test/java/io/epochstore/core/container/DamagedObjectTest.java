@@ -79,6 +79,10 @@ class DamagedObjectTest {
             byte[] content = cluster.getObjects().remove(key);
             Container second = cluster.createContainer("b", TestCluster.CONTAINER_ID);
             var _ = second.open(TakeoverHint.NONE);
+            // The 90 s in which a mutation gets a retryable error start when the takeover first fails.
+            while (second.getStatus().state() != ContainerStatus.State.DAMAGED) {
+                cluster.sleepMillis(1000);
+            }
             cluster.sleepMillis(100_000 + cluster.environment.random().nextInt(10_000));
 
             cluster.getObjects().put(key, content);

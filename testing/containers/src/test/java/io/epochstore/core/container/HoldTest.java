@@ -15,6 +15,7 @@ import io.epochstore.core.container.TestCluster.Writer;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,33 @@ class HoldTest {
             assertThat(cluster.await(container.getRules().listRules())).containsExactly(PREFIX_HOLD);
             assertThat(cluster.runFsck().problems()).isEmpty();
         });
+    }
+
+    @Test
+    void reloadedRulesIncludeUncommittedChanges() {
+        runScenario(
+                ContainerConfig.DEFAULT.withMemory(new MemorySettings(
+                        1 << 30, 1 << 28, 1 << 24, 1 << 24, 1 << 24, 1 << 24, /* rowCacheBytes= */ 0, 1 << 24)),
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    Writer truck = createWithText(cluster, container, "trucks/1");
+                    Writer bus = createWithText(cluster, container, "buses/1");
+                    var busHold = new SegmentRule.Hold(new SegmentRule.Key("case-2", "buses/", true), "");
+                    setRules(cluster, container, busHold);
+
+                    CompletableFuture<Void> release = cluster.holdCreates("a", "/log/");
+                    var _ = container
+                            .getRules()
+                            .changeRules(List.of(PREFIX_HOLD), List.of(busHold.key()), OptionalLong.empty());
+                    cluster.sleepMillis(500);
+                    var truckDeletion = container.deleteSegment(truck.segmentId());
+                    var busDeletion = container.deleteSegment(bus.segmentId());
+                    cluster.sleepMillis(500);
+                    release.complete(null);
+
+                    cluster.assertFailure(ErrorCode.SEGMENT_HELD, truckDeletion);
+                    cluster.await(busDeletion);
+                });
     }
 
     @Test

@@ -367,10 +367,13 @@ class PrefixTest {
         });
     }
 
-    /** A scan charges its state when it starts. */
+    /**
+     * A scan charges its state when it starts.
+     * Without caches each scan takes time, so the order in which scans start is that of their permits.
+     */
     @Test
     void scansAreLimitedAndSharedBetweenTenants() {
-        runScenario(cluster -> {
+        runScenario(TestConfigs.WITHOUT_CACHES, cluster -> {
             Container first = cluster.openContainer("a");
             createWithText(cluster, first, "t/1", "abc");
             cluster.sleepMillis(60_000);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RangeRead;
+import io.epochstore.core.api.RemovalStore;
 import io.epochstore.core.api.RetainedHeap;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -91,6 +93,48 @@ class WaitingQueryHeapTest {
                             .forEach(cluster::await);
                     assertThat(cluster.readAll(container, writer)).isEqualTo("x".repeat(length));
                     release.complete(null);
+                });
+    }
+
+    @Test
+    void usageQueryDoesNotHoldEverySegmentOfTheLog() {
+        runScenario(
+                CONFIG,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    cluster.createSegment(container, "stored");
+                    cluster.await(container.checkpointNow());
+                    CompletableFuture<Void> release = cluster.holdCreates("a", "/table/");
+                    int segmentCount = 10_000;
+                    IntStream.range(1, segmentCount)
+                            .mapToObj(index -> container.createSegment("truck-" + index, RetentionPolicy.KEEP_ALL, 0))
+                            .toList()
+                            .forEach(cluster::await);
+                    cluster.injectFault(
+                            request -> request.operation() == StoreRequest.Operation.READ
+                                    && request.key().contains("/table/"),
+                            new StoreFault.Hold(release));
+
+                    List<CompletableFuture<RemovalStore.RemovedBytes>> queries = new ArrayList<>();
+                    long retainedBytes = RetainedHeap.measureBytes(() -> {
+                        Stream.generate(container.getRemovals()::measureRemovedBytes)
+                                .limit(100)
+                                .forEach(queries::add);
+                        cluster.sleepMillis(1000);
+                    });
+
+                    assertThat(queries).noneMatch(CompletableFuture::isDone);
+                    assertThat(retainedBytes / queries.size()).isLessThan(256 << 10);
+                    release.complete(null);
+                    long countedSegments = 0;
+                    long cursor = 0;
+                    do {
+                        var page = cluster.await(container.getRemovals().measureUsage("", 0, cursor));
+                        countedSegments += page.items().getFirst().segmentCount();
+                        cursor = page.nextCursor();
+                    } while (cursor != 0);
+                    assertThat(countedSegments).isEqualTo(segmentCount);
                 });
     }
 

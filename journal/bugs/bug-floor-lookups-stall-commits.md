@@ -1,0 +1,12 @@
+# Attribute lookups stalled the commits of other containers
+
+Found by an independent model tester.
+4,000 concurrent lookups in a segment with 10,000 puts a second delayed an append by over a minute.
+
+**Cause.** Each lookup inserted all puts of the live log into a tree, and the tasks of commits queued behind all of them. The first fix left a delay of 35 s: every query also decoded all operations of its segment to find the length, once a chunk had an attribute.
+
+**Fix.** `AttributeScanner` replays the log newest first, and keeps only the page. The scans of a container replay one at a time, their tenants in turn, so the others are parked. Attributes no longer make the replay of a segment decode its operations. A lookup still visits every operation of its segment in the live log.
+
+**Test.** `AttributeTest.matchesModelAcrossCheckpointsTruncationsAndTakeovers` covers the results. Only a run on real processes covers the delay, since the simulator has no processor time.
+
+**Cost.** The replays of one container use one core.

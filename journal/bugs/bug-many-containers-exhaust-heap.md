@@ -1,0 +1,19 @@
+# Thousands of containers exhausted the heap
+
+Found by an independent model tester.
+A node that inherited 4,096 containers spent its time in full collections, or exited.
+
+**Cause.** Each container parked eight threads, and had 8 KB of name versions. Every container ran its jobs at once when the store was slow. A wait that timed out stayed linked to its future: 364,000 in one heap. None of this was in a budget.
+
+**Fix.** An idle job has no thread (`Scheduler.startAfter`), each job runs in at most 128 containers at once (`PassPermits`), name versions are allocated at the first deletion, and a wait unlinks itself. The append budget yields to the remaining 40 KB of each container beyond 256.
+Removing the threads alone was not enough: the heap then held 25,000 threads of running jobs and checkpoints.
+With all of this, one node took over all 4,096 in 87 s on four busy cores. The run still failed, because the emulator then reached its 6 GB.
+Nothing limits the containers of a node yet.
+
+**Test.** `LimitHeapTest.idleContainersHaveLittleHeapWhichMutationsYield`, `LimitHeapTest.stalledJobRunsInALimitedNumberOfContainersAndThenInAll`, `TaskScopeTest`.
+
+The new scheduling changes every simulated run. In an intermediate version, seed 2 of `OutageRecoveryTest` took 37.0 s against its bound of 35 s.
+5 of 101 seeds exceeded the bound in that version and 2 of 108 before it, at the same median of 31.2 s. In the two traced seeds, the slowest containers were the takeovers
+of one node, as in [the outage decision](../decisions/outage-recovery.md). That tail is not fixed: starting a due pass without a timer only changed which seeds show it.
+
+**Cost.** A task and a timer for each pass. Above 128 containers passes may wait, and above 256 the append budget is smaller.
