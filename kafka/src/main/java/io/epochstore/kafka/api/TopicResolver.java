@@ -55,7 +55,7 @@ final class TopicResolver {
             CompletableFuture<Topic> topic = requireNonNull(topics.get(name));
             try {
                 return topic.complete(context.topics()
-                        .findLatest(name, deadline)
+                        .findLatest(name, requireNonNull(maxPartitionIndexes.get(name)), deadline)
                         .orElseThrow(() -> TopicCatalog.newUnknownTopic(name)));
             } catch (RuntimeException failure) {
                 return topic.completeExceptionally(failure);

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.RetriableException;
 
@@ -66,29 +67,49 @@ public final class TopicCache {
         return Optional.of(cached.topic()).filter(topic -> partitionIndex < topic.partitionCount());
     }
 
-    /** Reads the catalog, and falls back to the cached topic if that is unavailable. Blocks. */
+    /** Reads the catalog, and falls back to a cached topic that has {@code partitionIndex} if that is unavailable. Blocks. */
+    public Optional<Topic> findLatest(String name, int partitionIndex, Deadline deadline) {
+        return readOrFallBack(
+                name, deadline, cached -> partitionIndex < cached.topic().partitionCount());
+    }
+
+    /**
+     * Like the other overload, for an answer that states the partition count. A producer that gets a replaced count sends a key to another
+     * partition, so the cached topic must agree with its segments, or be recent if those are unavailable too.
+     */
     public Optional<Topic> findLatest(String name, Deadline deadline) {
+        return readOrFallBack(name, deadline, cached -> {
+            try {
+                return catalog.matchesSegments(
+                        cached.topic(), shortenDeadline(deadline, FRESHNESS_TIMEOUT.multipliedBy(2)));
+            } catch (RetriableException | RequestException _) {
+                return environment.clock().nanoTime() - cached.readNanos() <= MAX_AGE_NANOS;
+            }
+        });
+    }
+
+    private Optional<Topic> readOrFallBack(String name, Deadline deadline, Predicate<Entry> isUsable) {
         Entry cached = entries.getIfPresent(name);
         if (cached == null) {
             return readTopic(name, deadline);
         }
         try {
-            // The deadline is that of the whole request, so the known topics of a large one share one short wait.
-            return readTopic(
-                    name,
-                    deadline.offset(FRESHNESS_TIMEOUT.minus(LOOKUP_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS));
+            return readTopic(name, shortenDeadline(deadline, FRESHNESS_TIMEOUT));
         } catch (RetriableException | RequestException _) {
+            if (!isUsable.test(cached)) {
+                return readTopic(name, deadline);
+            }
             // Otherwise each request would wait during an outage.
-            entries.asMap()
-                    .replace(
-                            name,
-                            cached,
-                            new Entry(
-                                    cached.topic(),
-                                    cached.readNanos(),
-                                    environment.clock().nanoTime()));
+            var checked = new Entry(
+                    cached.topic(), cached.readNanos(), environment.clock().nanoTime());
+            entries.asMap().replace(name, cached, checked);
             return Optional.of(cached.topic());
         }
+    }
+
+    /** The deadline is that of the whole request, so the known topics of a large one share one short wait. */
+    private static Deadline shortenDeadline(Deadline deadline, Duration timeout) {
+        return deadline.offset(timeout.minus(LOOKUP_TIMEOUT).toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Reads the topic again in the background, unless that is already in progress. */

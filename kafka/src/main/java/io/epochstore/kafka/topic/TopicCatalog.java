@@ -141,6 +141,14 @@ public final class TopicCatalog {
         partitions.reconcileSegments(topic, indexes, Change.NONE, deadline);
     }
 
+    /** Returns false if a finished change has added partitions to {@code topic} or deleted it. It does not read the catalog. */
+    boolean matchesSegments(Topic topic, Deadline deadline) {
+        int count = topic.partitionCount();
+        return segments.findSegment(topic.getSegmentName(count), deadline).isEmpty()
+                && segments.findSegment(topic.getSegmentName(count - 1), deadline)
+                        .isPresent();
+    }
+
     CatalogEntries getEntries() {
         return entries;
     }

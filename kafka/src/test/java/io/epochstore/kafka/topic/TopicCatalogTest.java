@@ -24,9 +24,11 @@ import io.epochstore.kafka.topic.TopicRecovery.Result;
 import io.epochstore.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
@@ -314,24 +316,40 @@ class TopicCatalogTest {
     void cacheServesAnExpiredEntryOnlyWhileTheCatalogIsUnavailable() {
         runScenario((cluster, node) -> {
             Topic topic = createTopic(node, NAME, TopicConfig.DEFAULT);
-            var outage = new CompletableFuture<Void>();
-            TopicCache cache = cluster.addNode(new Transport() {
-                        @Override
-                        public <T> T sendRequest(String method, Supplier<T> call) {
-                            if (outage.isDone()) {
-                                throw new TimeoutException(method);
-                            }
-                            return call.get();
-                        }
-                    })
-                    .topics;
+            Set<String> failingMethods = new HashSet<>();
+            TopicCache cache = cluster.addNode(createFailingTransport(failingMethods)).topics;
             assertThat(cache.findLatest(NAME, NO_DEADLINE)).contains(topic);
             cluster.scheduler.sleep(Duration.ofSeconds(11));
             assertThat(cache.findCached(NAME, 0)).isEmpty();
 
-            outage.complete(null);
-            assertThat(cache.findLatest(NAME, NO_DEADLINE)).contains(topic);
+            failingMethods.addAll(List.of("scanAttributes", "findSegment"));
+            assertThat(cache.findLatest(NAME, 0, NO_DEADLINE)).contains(topic);
             assertThat(cache.findCached(NAME, 0)).contains(topic);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cacheStatesNoReplacedPartitionCountWhileTheCatalogIsUnavailable(boolean deletesTopic) {
+        runScenario((cluster, node) -> {
+            Topic topic = createTopic(node, NAME, TopicConfig.DEFAULT);
+            Set<String> failingMethods = new HashSet<>();
+            TopicCache cache = cluster.addNode(createFailingTransport(failingMethods)).topics;
+            assertThat(cache.findLatest(NAME, NO_DEADLINE)).contains(topic);
+            failingMethods.add("scanAttributes");
+            cluster.scheduler.sleep(Duration.ofMinutes(1));
+            assertThat(cache.findLatest(NAME, NO_DEADLINE)).contains(topic);
+
+            if (deletesTopic) {
+                deleteTopic(node);
+            } else {
+                node.catalog.addPartitions(topic, 2, NO_DEADLINE, () -> {});
+            }
+
+            assertThatThrownBy(() -> cache.findLatest(NAME, NO_DEADLINE)).isInstanceOf(TimeoutException.class);
+            assertThatThrownBy(() -> cache.findLatest(NAME, 1, NO_DEADLINE)).isInstanceOf(TimeoutException.class);
+            failingMethods.add("findSegment");
+            assertThatThrownBy(() -> cache.findLatest(NAME, NO_DEADLINE)).isInstanceOf(TimeoutException.class);
         });
     }
 
@@ -399,6 +417,18 @@ class TopicCatalogTest {
         Topic topic = node.catalog.createTopic(name, 1, config, NO_DEADLINE);
         assertThat(node.getPartition(topic, 0).produceRecord(1, VALUE)).isZero();
         return topic;
+    }
+
+    private static Transport createFailingTransport(Set<String> failingMethods) {
+        return new Transport() {
+            @Override
+            public <T> T sendRequest(String method, Supplier<T> call) {
+                if (failingMethods.contains(method)) {
+                    throw new TimeoutException(method);
+                }
+                return call.get();
+            }
+        };
     }
 
     private static void deleteTopic(Node node) {
