@@ -9,6 +9,8 @@ import io.epochstore.runtime.Scheduler;
 import io.grpc.Deadline;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +46,29 @@ public final class TopicMonitor implements AutoCloseable {
 
     private record Difference(Topic topic, List<Integer> indexes) {}
 
+    /** The listed partitions, in one bit each. Thread-safe. */
+    private static final class FoundPartitions {
+        private record Key(SegmentPrefix prefix, RetentionPolicy retention) {}
+
+        private final Map<Key, BitSet> indexes = new HashMap<>();
+
+        synchronized void addSegment(SegmentInfo segment) {
+            String name = segment.name();
+            indexes.computeIfAbsent(new Key(SegmentPrefix.ofPartition(name), segment.retention()), _ -> new BitSet())
+                    .set(Integer.parseInt(name.substring(name.lastIndexOf('/') + 1)));
+        }
+
+        /** Returns the partitions of {@code topic} that exist with its limits. */
+        synchronized BitSet getAgreeingIndexes(Topic topic) {
+            return indexes.getOrDefault(
+                    new Key(SegmentPrefix.ofTopic(topic), topic.config().toPolicy()), new BitSet());
+        }
+
+        synchronized boolean isEmpty() {
+            return indexes.isEmpty();
+        }
+    }
+
     /** {@code getRunningContainers} returns those of this node, by their ids. */
     public TopicMonitor(
             TopicCatalog catalog,
@@ -77,27 +102,24 @@ public final class TopicMonitor implements AutoCloseable {
         if (!hasCatalog) {
             containers.removeAll(unusedContainers);
         }
-        Map<String, RetentionPolicy> policies = new ConcurrentHashMap<>();
+        var found = new FoundPartitions();
         Set<Container> listed = ConcurrentHashMap.newKeySet();
         forEachIgnoringFailures(containers, container -> {
-            listPartitions(container, policies);
+            listPartitions(container, found);
             listed.add(container);
         });
-        if (!hasCatalog && policies.isEmpty()) {
+        if (!hasCatalog && found.isEmpty()) {
             unusedContainers.addAll(listed);
             return;
         }
         Deadline deadline = Deadline.after(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         List<Difference> differences = new ArrayList<>();
         catalog.forEachTopic(deadline, topic -> {
-            RetentionPolicy expected = topic.config().toPolicy();
+            BitSet agreeing = found.getAgreeingIndexes(topic);
             List<Integer> indexes = topic.listPartitionIndexes().stream()
                     .filter(index -> {
-                        String name = topic.getSegmentName(index);
-                        Container containerOfName = running.get(getContainerOfName.applyAsInt(name));
-                        return !expected.equals(policies.get(name))
-                                && containerOfName != null
-                                && listed.contains(containerOfName);
+                        Container container = running.get(getContainerOfName.applyAsInt(topic.getSegmentName(index)));
+                        return !agreeing.get(index) && container != null && listed.contains(container);
                     })
                     .toList();
             if (!indexes.isEmpty()) {
@@ -110,7 +132,7 @@ public final class TopicMonitor implements AutoCloseable {
                 difference -> catalog.reconcilePartitions(difference.topic(), difference.indexes(), deadline));
     }
 
-    private void listPartitions(Container container, Map<String, RetentionPolicy> policies) {
+    private void listPartitions(Container container, FoundPartitions found) {
         String afterName = "";
         while (true) {
             CompletableFuture<List<SegmentInfo>> listing =
@@ -121,7 +143,7 @@ public final class TopicMonitor implements AutoCloseable {
             List<SegmentInfo> page = scheduler.await(listing);
             page.stream()
                     .filter(segment -> KafkaSegments.isPartition(segment.name()))
-                    .forEach(segment -> policies.put(segment.name(), segment.retention()));
+                    .forEach(found::addSegment);
             if (page.size() < PAGE_SIZE) {
                 return;
             }
