@@ -47,8 +47,9 @@ record ClientSegmentAccess(EpochstoreClient client, Scheduler scheduler) impleme
         var isFirstAttempt = new AtomicBoolean(true);
         CompletableFuture<SegmentInfo> update = client.getSegmentInfo(segment.getSegmentId())
                 .thenCompose(current -> client.updateRetention(current, _ -> {
+                    // An earlier build states version 0, and the client then needs a second attempt.
                     if (current.retentionVersion() != segment.getRetentionVersion()
-                            || !isFirstAttempt.getAndSet(false)) {
+                            || (!isFirstAttempt.getAndSet(false) && current.retentionVersion() != 0)) {
                         throw new ConcurrentModificationException();
                     }
                     return new RetentionPolicy(retention.getMaxAgeMillis(), retention.getMaxSizeBytes());

@@ -163,18 +163,40 @@ public final class ClusterSegments implements NodeSegmentAccess, AutoCloseable {
     }
 
     @Override
+    public Optional<SegmentDescription> findSegmentForUpdate(String name, Deadline deadline) {
+        return findSegment(name, deadline).map(segment -> {
+            if (segment.getRetentionVersion() != 0 || segment.getSuspended()) {
+                return segment;
+            }
+            // Version 0 never matches, and the refusal states the current one.
+            ErrorDetail error = sendRetention(segment, segment.getRetention(), deadline);
+            checkResult(error, ErrorReason.SEGMENT_NOT_FOUND, ErrorReason.VERSION_MISMATCH);
+            return segment.toBuilder()
+                    .setRetentionVersion(error.getCurrentVersion())
+                    .build();
+        });
+    }
+
+    @Override
     public boolean setRetention(SegmentDescription segment, RetentionLimits retention, Deadline deadline) {
-        SegmentResponse response = callOwner(
-                segment.getName(),
-                SegmentServiceGrpc.getSetRetentionMethod(),
-                SetRetentionRequest.newBuilder()
-                        .setSegmentId(segment.getSegmentId())
-                        .setRetention(retention)
-                        .setExpectedVersion(segment.getRetentionVersion())
-                        .build(),
-                SegmentResponse::getError,
-                deadline);
-        return checkResult(response.getError(), ErrorReason.SEGMENT_NOT_FOUND, ErrorReason.VERSION_MISMATCH);
+        return checkResult(
+                sendRetention(segment, retention, deadline),
+                ErrorReason.SEGMENT_NOT_FOUND,
+                ErrorReason.VERSION_MISMATCH);
+    }
+
+    private ErrorDetail sendRetention(SegmentDescription segment, RetentionLimits retention, Deadline deadline) {
+        return callOwner(
+                        segment.getName(),
+                        SegmentServiceGrpc.getSetRetentionMethod(),
+                        SetRetentionRequest.newBuilder()
+                                .setSegmentId(segment.getSegmentId())
+                                .setRetention(retention)
+                                .setExpectedVersion(segment.getRetentionVersion())
+                                .build(),
+                        SegmentResponse::getError,
+                        deadline)
+                .getError();
     }
 
     @Override

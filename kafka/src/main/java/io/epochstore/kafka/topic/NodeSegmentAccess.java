@@ -10,6 +10,11 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 
 /** Adds the calls with which a node creates and deletes segments. */
 public interface NodeSegmentAccess extends SegmentAccess {
+    /** Like {@link #findSegment}, but states the retention version even if the owner is an earlier build whose lookups omit it. */
+    default Optional<SegmentDescription> findSegmentForUpdate(String name, Deadline deadline) {
+        return findSegment(name, deadline);
+    }
+
     /** Returns a version that any later deletion of {@code name} outdates, or empty if the segment exists. */
     OptionalLong readNameVersion(String name, Deadline deadline);
 

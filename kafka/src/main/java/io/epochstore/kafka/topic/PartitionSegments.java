@@ -126,14 +126,14 @@ final class PartitionSegments {
     private Observation observeSegment(Topic topic, int index, Change change, Deadline deadline) {
         String name = topic.getSegmentName(index);
         Optional<SegmentDescription> segment =
-                change == Change.ADDED_PARTITIONS ? Optional.empty() : segments.findSegment(name, deadline);
+                change == Change.ADDED_PARTITIONS ? Optional.empty() : segments.findSegmentForUpdate(name, deadline);
         while (segment.isEmpty()) {
             OptionalLong nameVersion = segments.readNameVersion(name, deadline);
             if (nameVersion.isPresent()) {
                 boolean awaitsRecovery = change != Change.ADDED_PARTITIONS && segments.isRecoverable(name, deadline);
                 return new Observation(index, segment, awaitsRecovery ? OptionalLong.empty() : nameVersion);
             }
-            segment = segments.findSegment(name, deadline);
+            segment = segments.findSegmentForUpdate(name, deadline);
         }
         return new Observation(index, segment, OptionalLong.empty());
     }

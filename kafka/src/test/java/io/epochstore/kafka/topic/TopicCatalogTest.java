@@ -75,6 +75,7 @@ class TopicCatalogTest {
             pausedWithCopy.finishRequest();
             cluster.scheduler.sleep(MONITOR_WAIT);
 
+            assertThat(cluster.listPartitions()).hasSize(1);
             assertThat(consumeRecords(cluster, topic)).isEqualTo(Map.of(0L, 1L, 1L, 2L));
         });
     }
