@@ -6,5 +6,6 @@
 - **Cause.** `CompactionJob` checked only that bucket, and `ChunkReferences` marked only that copy.
 - **Fix.** Two reachable copies suffice. The release marks the slot in every log bucket in use, since a transaction must not wait for the epoch record that lists the copies.
 - **Cost.** While that bucket is down, one GET of an epoch record for each check of such an extent.
-- **Unchanged.** `fsck` reads the named copy, so it fails while that bucket is down, until the extent is compacted.
+- **The tools** had the same fault. `fsck` now reads the other copies while the named one's bucket is down, and `repair export` reads all copies of a log chunk in lost+found.
+  Their tests are `LogCopyDamageTest.fsckReadsADamagedExtentWithoutTheBucketThatItNames` and `LogCopyRepairTest.lostAndFoundIsExportedFromAnotherCopy`.
 - **Tests.** `LogCopyDamageTest.damagedExtentIsCompactedWithoutTheBucketThatItNames` and `compactionOrDeletionOfADamagedExtentReleasesAllCopies`.

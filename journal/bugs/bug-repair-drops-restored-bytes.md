@@ -19,4 +19,4 @@
 - **Regression.** The first version ignored such a row if a lost one might have replaced it. An independent model tester of the fix showed that one lost table chunk then restored
   long-deleted segments, even without a restore. A mark is now also ignored only after a restore, or if the latest epoch lacks both its record and its first slot.
 - **Tests.** `MixedBackupSimulationTest`, and `RestoredStoreRepairTest.lossOfTheNewestTableChunkRestoresNoDeletedSegmentOfALivePack`.
-  `repairKeepsEveryStoredByteOfTheOlderBackup` is an expected failure for seed 391, and for [seed 980](bug-repair-ignores-discarded-compaction.md).
+  Its expected failures, seed 391 and [seed 980](bug-repair-ignores-discarded-compaction.md), now pass in `repairKeepsEveryStoredByteAndLaterAddsNone`.

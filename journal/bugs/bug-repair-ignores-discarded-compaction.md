@@ -16,4 +16,4 @@
 - **Cost.** One listing for each restore, and up to two more, in a repair of lost rows. Each `repair` reads the owner records.
 - **Tests.** In `RestoredStoreRepairTest`: `discardedCompactionReplacesLostRowsAfterACheckpoint`, `compactionOfASuccessorThatCollectedTheRestoredJournalReplacesAPack` and
   `compactionOfALaterDiscardedEpochReplacesRowsAfterTheFirstRestore`. `BucketOwnershipTest.onlyTheFirstAcceptedRestoreProvesOneHistory`.
-  `compactionOfALaterDiscardedEpochReplacesRowsThatTheBackupLacks` is an expected failure.
+  The former expected failure now passes as `compactionOfALaterEpochReplacesRowsThatTheBackupLacks`, with the compacting epoch 3.

@@ -5,7 +5,7 @@
 - **Cause:** its URI, name, times and bytes are those that the original had.
 - **Fix:** [the witness](../decisions/witness.md) exposes any rollback while ZooKeeper keeps its data, and receipts refuse the affected clients without it. A new ensemble id at each start exposes a copy of ZooKeeper. The rest is proved below, and is in the fault model.
 - **Cost:** that of the witness; 5 s for each start of a whole cluster with added buckets.
-- **Tests:** `WitnessedTakeoverTest.rollbackOfOneAppendStopsTheTakeoverUntilItsObjectsReturn`, and `StoreIdentityTest.oldSnapshotAtTheOriginalEndpointWithEmptyZooKeeperRefusesAClientThatHasReadMore`. Two expected failures asserted what the proof excludes, and were replaced by these: that a client without a receipt is refused, and that the owner records alone expose the snapshot.
+- **Tests:** `WitnessedTakeoverTest.rollbackOfOneAppendStopsTheTakeoverUntilItsObjectsReturn`, and `StoreIdentityTest.oldSnapshotAtTheOriginalEndpointWithEmptyZooKeeperRefusesAClientThatHasReadMore`. The rest has the expected failures `StoreIdentityTest.oldSnapshotAtTheOriginalEndpointDoesNotServeWithEmptyZooKeeper` and `BucketOwnershipTest.snapshotAtTheUriOfTheOriginalDoesNotWriteInItsBuckets`.
 
 In history 1, all nodes crash at time t. In history 2, a snapshot is taken at t, an append is acknowledged, all nodes crash, and the snapshot replaces
 the store. If ZooKeeper is empty or was not written after t, a new node gets identical responses in both. It must serve in history 1, so it serves in

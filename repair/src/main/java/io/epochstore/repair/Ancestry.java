@@ -1,14 +1,18 @@
 package io.epochstore.repair;
 
 import io.epochstore.core.format.journal.JournalState;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.HistoryRecords;
+import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.metadata.ForkRow;
+import io.epochstore.core.format.metadata.HistoryRow;
 import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.recovery.AncestorLink;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.HistoryLink;
 import io.epochstore.core.recovery.Inheritance;
@@ -21,6 +25,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +43,13 @@ final class Ancestry {
     private final List<EpochRecord> firstRecords = new ArrayList<>();
 
     private final List<Inheritance> inheritances;
+
+    /** The histories before those of {@link #firstRecords}, if the earliest of those is a restore. Newest first. */
+    private final List<AncestorLink> ancestorLinks;
+
+    /** The rows of {@link #inheritances}, followed by those of {@link #ancestorLinks}. */
+    private final List<HistoryRow> histories;
+
     private final long firstEpoch;
 
     /** The chunks of the root history below this epoch may be from a history that a restore of formats 1 to 5 discarded. */
@@ -72,6 +84,12 @@ final class Ancestry {
         }
         inheritances = firstRecords.stream()
                 .flatMap(found -> found.historyLink().inheritance().stream())
+                .toList();
+        ancestorLinks =
+                inheritances.isEmpty() ? List.of() : inheritances.getLast().ancestorLinks();
+        histories = Stream.concat(
+                        inheritances.stream().map(Inheritance::history),
+                        ancestorLinks.stream().map(AncestorLink::history))
                 .toList();
         firstUnambiguousEpoch = isImport || inheritances.stream().anyMatch(Inheritance::isImport)
                 ? findFirstEpochWithHistories(context)
@@ -126,19 +144,25 @@ final class Ancestry {
 
     /** Adds the lost rows of the lineage, which define the public segment ids. */
     void writeLineage(MetadataBatch output) {
-        inheritances.forEach(inheritance -> output.putHistory(inheritance.history()));
+        histories.forEach(output::putHistory);
         for (EpochRecord first : firstRecords) {
             HistoryLink link = first.historyLink();
             for (int index = 0; index < link.forkedSegmentIds().length(); index++) {
-                long segmentId = link.forkedSegmentIds().get(index);
-                if (output.getFork(first.getKey().epoch(), segmentId).isEmpty()) {
-                    output.putFork(new ForkRow(
-                            first.getKey().epoch(),
-                            segmentId,
-                            link.forkLengths().get(index),
-                            /* lastCommitTimeMillis= */ 0));
-                }
+                putForkIfAbsent(
+                        output,
+                        first.getKey().epoch(),
+                        link.forkedSegmentIds().get(index),
+                        link.forkLengths().get(index));
             }
+        }
+        ancestorLinks.forEach(link -> link.forkLengths()
+                .forEach((segmentId, length) ->
+                        putForkIfAbsent(output, link.history().firstEpoch(), segmentId, length)));
+    }
+
+    private static void putForkIfAbsent(MetadataBatch output, long historyEpoch, long segmentId, long length) {
+        if (output.getFork(historyEpoch, segmentId).isEmpty()) {
+            output.putFork(new ForkRow(historyEpoch, segmentId, length, /* lastCommitTimeMillis= */ 0));
         }
     }
 
@@ -147,9 +171,13 @@ final class Ancestry {
         return Format.isSameHistory(latestEpoch, epoch);
     }
 
-    /** Returns whether {@code epoch} is of the current history or of an ancestor, whose stored ids name the same segments. */
-    boolean contains(long epoch) {
-        return countLaterHistories(epoch).isPresent();
+    /** Returns whether {@code segmentId} is proved to name the same segment in the chunks of {@code epoch} as in the current history. */
+    boolean sharesSegment(long epoch, long segmentId) {
+        OptionalInt laterCount = countLaterHistories(epoch);
+        return laterCount.isPresent()
+                && histories.stream()
+                        .limit(laterCount.getAsInt())
+                        .allMatch(history -> history.followsCreationOf(segmentId));
     }
 
     /** Returns whether only the operator can tell that the chunks of {@code epoch} are not from a discarded history. */
@@ -157,23 +185,27 @@ final class Ancestry {
         return epoch < firstUnambiguousEpoch && Format.isSameHistory(Format.FIRST_EPOCH, epoch);
     }
 
-    /** Returns the offset below which a chunk of {@code epoch} has the bytes of the segment, unless it {@link #isAmbiguous}. */
-    long findProvedLimit(long epoch, long segmentId) {
-        OptionalInt laterCount = countLaterHistories(epoch);
-        return laterCount.isEmpty()
-                ? 0
-                : inheritances.subList(0, laterCount.getAsInt()).stream()
-                        .mapToLong(inheritance -> inheritance.getOffsetLimit(segmentId))
-                        .min()
-                        .orElse(Long.MAX_VALUE);
+    /** Returns the offset below which the chunk {@code key} has the bytes of the segment, unless its epoch {@link #isAmbiguous}. */
+    long findProvedLimit(ChunkKey key, long segmentId) {
+        OptionalInt laterCount = countLaterHistories(key.epoch());
+        // Only the epoch records, which a restore lacks, tell a committed log chunk from one that a fenced owner wrote.
+        if (laterCount.isEmpty() || (key instanceof LogKey && laterCount.getAsInt() > inheritances.size())) {
+            return 0;
+        }
+        return LongStream.concat(
+                        inheritances.stream().mapToLong(inheritance -> inheritance.getOffsetLimit(segmentId)),
+                        ancestorLinks.stream().mapToLong(link -> link.getOffsetLimit(segmentId)))
+                .limit(laterCount.getAsInt())
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private OptionalInt countLaterHistories(long epoch) {
         return isCurrent(epoch)
                 ? OptionalInt.of(0)
-                : IntStream.rangeClosed(1, firstRecords.size())
-                        .filter(count -> Format.isSameHistory(
-                                firstRecords.get(count - 1).historyLink().parentEpoch(), epoch))
+                : IntStream.rangeClosed(1, histories.size())
+                        .filter(count ->
+                                Format.isSameHistory(histories.get(count - 1).parentEpoch(), epoch))
                         .findFirst();
     }
 

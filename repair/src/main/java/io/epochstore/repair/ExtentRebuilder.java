@@ -150,7 +150,11 @@ final class ExtentRebuilder extends AbstractIterator<ExtentRow> implements Segme
         for (ByteSource source : sources) {
             if (source.role() == ByteSource.Role.UNPROVED) {
                 lostAndFound.addSource(
-                        segmentId, name, /* startOffset= */ 0, source, LostAndFoundRow.Reason.UNPROVED_POSITION);
+                        segmentId,
+                        name.filter(_ -> resolver.isOfCurrentSegment(segmentId, source)),
+                        /* startOffset= */ 0,
+                        source,
+                        LostAndFoundRow.Reason.UNPROVED_POSITION);
             } else if (!segments.isProvedDeleted(segmentId)) {
                 proved.add(source);
             }

@@ -242,6 +242,10 @@ final class SegmentDraft {
             unproved.remove(Unproved.TAIL);
         }
         for (LogOperation operation : operations) {
+            if (operation instanceof LogOperation.DeleteSegment delete
+                    && findName().isEmpty()) {
+                setName(delete.name());
+            }
             if (operation instanceof LogOperation.StartGrace start) {
                 raiseStartOffset(start.startOffset());
             }

@@ -126,11 +126,11 @@ final class SegmentDrafts {
         return adoptedIds.contains(segmentId);
     }
 
-    /** Gives each segment without a name an unused one for which {@code routesToContainer} holds. */
+    /** Gives each live or recoverable segment without a name an unused one for which {@code routesToContainer} holds. */
     void assignSubstituteNames(Predicate<String> routesToContainer) {
         Set<String> names = listLiveNames();
-        for (SegmentDraft segment : listLiveSegments()) {
-            if (segment.findName().isEmpty()) {
+        for (SegmentDraft segment : segments.values()) {
+            if (segment.keepsBytes() && segment.findName().isEmpty()) {
                 segment.setSubstituteName(LongStream.iterate(0, suffix -> suffix + 1)
                         .mapToObj(suffix -> SUBSTITUTE_NAME_PREFIX + segment.getId() + "-" + suffix)
                         .filter(name -> routesToContainer.test(name) && !names.contains(name))

@@ -95,8 +95,7 @@ final class SourceResolver {
                             ? source.withRole(Role.SPARE)
                             : source);
         }
-        sources.removeIf(source -> source.endOffset() <= startOffset
-                && survey.ancestry().contains(source.getKey().epoch()));
+        sources.removeIf(source -> source.endOffset() <= startOffset && isOfCurrentSegment(page.segmentId(), source));
         Predicate<ByteSource> isSuspect =
                 source -> source.range().listCopies().stream().anyMatch(isUnreliable);
         List<ByteSource> verified = verifySources(sources, isSuspect);
@@ -119,6 +118,11 @@ final class SourceResolver {
                 source ->
                         source.role() == Role.SPARE && gaps.intersects(source.getOffsets()) && !isSuspect.test(source));
         return assumesOneHistory ? rejectContradictions(verified, rowExtents) : verified;
+    }
+
+    /** Returns false if a discarded history may have written {@code source} for another segment with the id {@code segmentId}. */
+    boolean isOfCurrentSegment(long segmentId, ByteSource source) {
+        return survey.ancestry().sharesSegment(source.getKey().epoch(), segmentId);
     }
 
     boolean isReferencedByProvedVersion(ChunkKey key) {
@@ -200,7 +204,7 @@ final class SourceResolver {
         long epoch = source.getKey().epoch();
         long limitOffset = survey.ancestry().isAmbiguous(epoch) && !assumesOneHistory
                 ? 0
-                : survey.ancestry().findProvedLimit(epoch, segmentId);
+                : survey.ancestry().findProvedLimit(source.getKey(), segmentId);
         if (limitOffset >= source.endOffset()) {
             return List.of(source);
         }

@@ -4,6 +4,7 @@ import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.Format;
@@ -23,6 +24,7 @@ import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.state.segment.AttributeRows;
 import io.epochstore.core.state.segment.CommitTimeBound;
 import io.epochstore.core.state.segment.LiveChunk;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -62,6 +64,10 @@ final class SurvivingRows {
     private final LostAndFound lostAndFound;
     private final WriterDrafts writers = new WriterDrafts();
     private final List<SurvivingTables.Entry> nameEntries = new ArrayList<>();
+
+    /** The segments that the proved journal version has created, and whose latest row may be lost. */
+    private final List<SegmentDraft> outdatedSegments = new ArrayList<>();
+
     private final Map<PackKey, PackRow> packs = new HashMap<>();
     private final List<SourcePages.SurvivingExtent> inlineExtents = new ArrayList<>();
     private final Set<ChunkKey> markedKeys = new HashSet<>();
@@ -84,6 +90,7 @@ final class SurvivingRows {
         codec = new RowCodec(context.getContainerId());
         tables.iterateEntries(table -> table != Table.EXTENTS).forEachRemaining(this::addEntry);
         nameEntries.forEach(this::addName);
+        dropSegmentsWithFreedNames();
         lostAndFound.getStoredRows().stream()
                 .filter(row -> row.segmentStartOffset() > 0)
                 .forEach(row ->
@@ -305,6 +312,32 @@ final class SurvivingRows {
         if (entry.hasTombstone()
                 || (!entry.hasValueIn(SurvivingTables.Status.LISTED) && segments.isCoveredByListedChunks(segmentId))) {
             segment.markDeleted();
+        } else if (entry.lossCause().isPresent() && entry.hasValueIn(SurvivingTables.Status.LISTED)) {
+            outdatedSegments.add(segment);
+        }
+    }
+
+    /**
+     * Only a deletion frees a name, so a proved row of the name shows a deletion whose own row is lost. The segment's bytes go to
+     * lost+found, since its grace period is unknown.
+     */
+    private void dropSegmentsWithFreedNames() {
+        Map<ByteBuffer, SurvivingTables.Entry> entriesByKey = outdatedSegments.isEmpty()
+                ? Map.of()
+                : Maps.uniqueIndex(nameEntries, entry -> ByteBuffer.wrap(entry.getKey()));
+        for (SegmentDraft segment : outdatedSegments) {
+            byte[] key = Table.SEGMENT_NAMES.encodeKey(segment.findName().orElse(""));
+            SurvivingTables.Entry entry = entriesByKey.get(ByteBuffer.wrap(key));
+            boolean isNameFreed = entry == null
+                    ? tables.findLossCause(key).isEmpty()
+                    : entry.lossCause().isEmpty()
+                            && entry.versions().stream()
+                                    .filter(version -> version.status() == SurvivingTables.Status.LISTED)
+                                    .map(SurvivingTables.Version::row)
+                                    .allMatch(row -> row.isTombstone() || codec.decodeNumber(row) != segment.getId());
+            if (isNameFreed && segment.isLive()) {
+                segment.setRecorded(false);
+            }
         }
     }
 

@@ -5,9 +5,6 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.LogKey;
-import io.epochstore.core.format.layout.Slot;
-import io.epochstore.core.format.log.LogReader;
-import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import io.epochstore.core.tools.inspect.RangeReader;
@@ -69,12 +66,7 @@ public record UnresolvedItems(
         ChunkKey key = ChunkKey.parse(entry.key()).orElseThrow();
         Optional<? extends StoredRange> range;
         if (key instanceof LogKey slot) {
-            range = new LogReader(reader.store()).readSlot(slot) instanceof Slot.Written<StoredLogHeader> written
-                    ? written.content()
-                            .header()
-                            .findSegment(entry.storedId())
-                            .map(section -> new StoredRange.Logged(section, List.of(slot)))
-                    : Optional.empty();
+            range = reader.findSection(slot, entry.storedId());
         } else {
             range = new ChunkReader(reader.store(), reader.scheduler())
                     .readFooter(key).stream()

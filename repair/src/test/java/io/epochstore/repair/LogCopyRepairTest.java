@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.metadata.DamagedExtentRow;
 import io.epochstore.core.format.table.BlockCache;
@@ -17,6 +20,7 @@ import io.epochstore.core.tools.inspect.StoredContainer;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.repair.fsck.Fsck;
 import io.epochstore.repair.fsck.FsckOptions;
+import io.epochstore.repair.fsck.FsckReport;
 import io.epochstore.repair.fsck.Problem;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -28,6 +32,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The tools' use of the three copies of a log chunk. */
 class LogCopyRepairTest {
@@ -89,6 +95,31 @@ class LogCopyRepairTest {
         runScenario(scenario -> {
             scenario.checkpointDamagedExtent();
             assertThat(scenario.exportText()).isEqualTo(TEXT);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DELETE", "FLIP_FIRST_BYTE", "FLIP_LAST_BYTE"})
+    void lostAndFoundIsExportedFromAnotherCopy(InjectedDamage.Kind damage) {
+        runScenario(scenario -> {
+            RepairCluster cluster = scenario.cluster();
+            Map<String, byte[]> logChunks = Map.copyOf(Maps.filterKeys(
+                    cluster.getObjects(),
+                    key -> scenario.copies.contains(ChunkKey.parse(key).orElse(null))));
+            scenario.fixture.replaceOwner();
+            scenario.fixture.collectGarbage();
+            scenario.fixture.owner.process().kill();
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/") || key.contains("/pack/"));
+            cluster.getObjects().putAll(logChunks);
+            FsckReport.LostAndFoundEntry entry =
+                    Iterables.getOnlyElement(scenario.fixture.repairOnce().lostAndFound());
+            scenario.fixture.damageObject(entry.key(), damage);
+            var output = new ByteArrayOutputStream();
+
+            assertThatCode(() -> UnresolvedItems.exportEntry(cluster.openStore(), cluster.environment, entry, output))
+                    .doesNotThrowAnyException();
+
+            assertThat(output.toString(UTF_8)).isEqualTo(TEXT);
         });
     }
 

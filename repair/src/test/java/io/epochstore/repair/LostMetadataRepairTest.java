@@ -1,5 +1,7 @@
 package io.epochstore.repair;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.api.Container;
@@ -218,6 +220,36 @@ class LostMetadataRepairTest {
             KnownBug.expectFailure(
                     "bug-deleted-segment-returns-suspended",
                     () -> assertThat(restoredSegments).isEmpty());
+        });
+    }
+
+    /** The long name puts the tombstone of the name and the deleted row in different blocks. */
+    @Test
+    void lossOfTheBlockWithADeletionDoesNotRestoreTheSegment() {
+        RepairCluster.runScenario(1, cluster -> {
+            var fixture = new RepairTest.Fixture(cluster);
+            Container container = fixture.owner.container();
+            String name = "deleted-" + "x".repeat(200);
+            long deletedId = cluster.await(container.createSegment(name, RetentionPolicy.KEEP_ALL, 0))
+                    .segmentId();
+            fixture.appendWithNewWriter(deletedId, "bbb");
+            cluster.await(container.checkpointNow());
+            cluster.await(container.deleteSegment(deletedId));
+            cluster.await(container.checkpointNow());
+            fixture.owner.process().kill();
+            String key =
+                    cluster.recoverVersion().journal().tables().getLast().key().format();
+            cluster.getObjects().keySet().removeIf(stored -> stored.contains("/log/"));
+            byte[] bytes = requireNonNull(cluster.getObjects().get(key));
+            String text = new String(bytes, ISO_8859_1);
+            bytes[text.indexOf(name, text.indexOf(name) + 1)] ^= 1;
+
+            RepairReport report = fixture.repairOnce();
+
+            assertThat(cluster.await(fixture.owner.container().listSegments("", "", 10)))
+                    .extracting(SegmentInfo::name)
+                    .containsExactly("truck");
+            assertThat(report.lostAndFound()).singleElement().returns(name, FsckReport.LostAndFoundEntry::name);
         });
     }
 

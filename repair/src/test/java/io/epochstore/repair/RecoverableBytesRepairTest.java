@@ -18,6 +18,7 @@ import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.repair.fsck.FsckReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,6 +156,28 @@ class RecoverableBytesRepairTest {
             assertThat(cluster.await(fixture.owner.container().getRemovals().readRecoverable(fixture.segmentId, 0, 3)))
                     .asString()
                     .isEqualTo("aaa");
+        });
+    }
+
+    @Test
+    void lostRangeOfADeletedSegmentWithoutARowHasTheNameFromItsDeletion() {
+        RepairCluster.runScenario(1, cluster -> {
+            cluster.setGracePeriod(Duration.ofDays(1));
+            var fixture = new RepairTest.Fixture(cluster);
+            fixture.appendText("aaa");
+            fixture.collectGarbage();
+            fixture.appendText("bbb");
+            cluster.await(fixture.owner.container().deleteSegment(fixture.segmentId));
+            fixture.owner.process().kill();
+            cluster.getObjects().keySet().removeIf(key -> key.contains("/table/") || key.contains("/pack/"));
+
+            assertThat(fixture.repairOnce().lostRanges())
+                    .singleElement()
+                    .returns("truck", FsckReport.LostRange::name)
+                    .returns(3L, FsckReport.LostRange::endOffset);
+            assertThat(cluster.await(fixture.owner.container().getRemovals().readRecoverable(fixture.segmentId, 3, 3)))
+                    .asString()
+                    .isEqualTo("bbb");
         });
     }
 

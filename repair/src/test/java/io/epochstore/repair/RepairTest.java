@@ -2,9 +2,11 @@ package io.epochstore.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.epochstore.core.api.Append;
 import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
@@ -28,6 +30,7 @@ import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -549,6 +552,32 @@ class RepairTest {
                     .isInstanceOfSatisfying(
                             ContainerException.class,
                             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+        });
+    }
+
+    /** Each attempt of the takeover takes longer than the result of a listing is valid. */
+    @Test
+    void lostLogChunkIsReportedAfterAListingThatTheTakeoverDidNotAwait() {
+        runScenario((cluster, fixture) -> {
+            String key = cluster.recoverVersion().getLogEnd().format();
+            fixture.appendText("aaa");
+            fixture.appendText("bbb");
+            fixture.owner.process().kill();
+            fixture.damageObject(key, InjectedDamage.Kind.DELETE);
+            cluster.store.setFaultInjector(request -> request.operation() == StoreRequest.Operation.LIST
+                    ? new StoreFault.Delay(Duration.ofSeconds(1))
+                    : request.key().equals(key) ? new StoreFault.Delay(Duration.ofSeconds(2)) : new StoreFault.None());
+            fixture.owner = cluster.startNode();
+            cluster.waitForState(fixture.owner, ContainerStatus.State.DAMAGED);
+            List<ErrorCode> codes = new ArrayList<>();
+
+            while (codes.size() < 100 && !codes.contains(ErrorCode.DATA_CORRUPTED)) {
+                codes.add(catchThrowableOfType(ContainerException.class, fixture::getInfo)
+                        .getCode());
+                cluster.sleepMillis(1000);
+            }
+
+            assertThat(codes).startsWith(ErrorCode.UNAVAILABLE).endsWith(ErrorCode.DATA_CORRUPTED);
         });
     }
 

@@ -2,17 +2,21 @@ package io.epochstore.repair;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Maps;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
+import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.Checksums;
 import io.epochstore.core.format.layout.Envelope;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.metadata.LostAndFoundRow;
+import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.PinSelector;
+import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.history.IdRenewal;
 import io.epochstore.core.history.NewHistory;
 import io.epochstore.core.recovery.SkippedEpochs;
@@ -420,6 +424,116 @@ class RestoredStoreRepairTest {
         });
     }
 
+    /** The first boundary is a restore, or a repair that keeps the id. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lossOfTheTablesLosesNoChunkOfAHistoryBeforeTheRestoredOne(boolean startsWithRepair) {
+        RepairTest.runScenario((cluster, fixture) -> {
+            appendAndBackUp(fixture, "aaa");
+            if (startsWithRepair) {
+                fixture.owner.process().kill();
+                fixture.damageObject("c3/epoch/E1", InjectedDamage.Kind.DELETE);
+                fixture.repairOnce();
+                fixture.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false));
+            } else {
+                restoreChunks(fixture, Map.of());
+            }
+            appendToTruck(fixture, "bbb");
+            restoreChunks(fixture, Map.of());
+            appendToTruck(fixture, "ccc");
+
+            loseTablesAndAdopt(fixture);
+
+            assertThat(readOnlySegment(fixture)).isEqualTo("aaabbbccc");
+
+            // The repair has written the lineage again, so it outlasts a further restore.
+            restoreChunks(fixture, Map.of());
+            loseTablesAndAdopt(fixture);
+
+            assertThat(readOnlySegment(fixture)).isEqualTo("aaabbbccc");
+        });
+    }
+
+    /** A promoted replica also has the chunks of the backups that followed the restored one. */
+    @Test
+    void chunkThatAnEarlierRestoreDiscardedReplacesNoBytes() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            Map<String, byte[]> discarded =
+                    Maps.filterKeys(appendAndBackUp(fixture, "###"), RestoredStoreRepairTest::isDataChunk);
+            restoreStore(fixture, older, older);
+            importConsistentCopy(fixture);
+            appendToTruck(fixture, "bbb");
+            restoreChunks(fixture, discarded);
+
+            RepairReport report = loseTablesAndAdopt(fixture);
+
+            assertThat(readOnlySegment(fixture)).isEqualTo("aaabbb");
+            assertThat(report.lostAndFound())
+                    .filteredOn(entry -> entry.reason() == LostAndFoundRow.Reason.UNPROVED_POSITION)
+                    .singleElement()
+                    .returns(3L, FsckReport.LostAndFoundEntry::startOffset);
+        });
+    }
+
+    /** The restored history reuses the stored id of the discarded segment. Its truncation proves nothing about that one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bytesOfADiscardedSegmentDoNotGetTheNameOfALaterOne(boolean truncatesLaterSegment) {
+        RepairTest.runScenario((cluster, fixture) -> {
+            Map<String, byte[]> older = appendAndBackUp(fixture, "aaa");
+            long discardedId = appendToNewSegment(fixture, "discarded");
+            restoreStore(fixture, older, appendAndBackUp(fixture, "###"));
+            importConsistentCopy(fixture);
+            long laterId = appendToNewSegment(fixture, "later");
+            if (truncatesLaterSegment) {
+                cluster.await(fixture.owner.container().truncateSegment(laterId, 1));
+            }
+            fixture.collectGarbage();
+            fixture.owner.process().kill();
+            assertThat(cluster.recoverVersion()
+                            .metadata()
+                            .getSegment(discardedId)
+                            .map(SegmentRow::name))
+                    .contains("later");
+            fixture.damageObject(fixture.getFirstChunkKey(), InjectedDamage.Kind.DELETE);
+
+            assertThat(fixture.repairOnce().lostAndFound())
+                    .extracting(FsckReport.LostAndFoundEntry::storedId, FsckReport.LostAndFoundEntry::name)
+                    .containsExactlyInAnyOrder(tuple(fixture.segmentId, "truck"), tuple(discardedId, ""));
+        });
+    }
+
+    /** Starts a history as {@code restore} does: in a store with only the chunks of a checkpoint, and {@code extraChunks}. */
+    private static void restoreChunks(RepairTest.Fixture fixture, Map<String, byte[]> extraChunks) {
+        RepairCluster cluster = fixture.cluster;
+        fixture.collectGarbage();
+        fixture.owner.process().kill();
+        cluster.sleepMillis(1000);
+        JournalState version = cluster.recoverVersion().journal();
+        cluster.getObjects()
+                .keySet()
+                .removeIf(key -> key.contains("c3/") && !isDataChunk(key) && !key.contains("/table/"));
+        cluster.getObjects().putAll(extraChunks);
+        NewHistory history = NewHistory.begin(cluster.openStore(), cluster.environment, "restore", version.epoch());
+        history.commit(version.tables(), version.epoch(), IdRenewal.ALL, rows -> pinEarlierEpochs(rows, history));
+        fixture.replaceOwner();
+    }
+
+    private static void pinEarlierEpochs(MetadataBatch rows, NewHistory history) {
+        rows.putPin(PinRow.of(1, PinRow.Holder.RESTORE, new PinSelector.EarlierEpochs(history.getFirstEpoch()), "", 0));
+    }
+
+    /** Returns the report of the repair. */
+    private static RepairReport loseTablesAndAdopt(RepairTest.Fixture fixture) {
+        fixture.collectGarbage();
+        fixture.owner.process().kill();
+        fixture.cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+        RepairReport report = fixture.repairOnce();
+        fixture.adoptAll();
+        return report;
+    }
+
     /** Restores "aaa" beside the later pack of {@code discardedText}, and returns the first epoch of the new history. */
     private static long restoreWithDiscardedBytes(
             RepairTest.Fixture fixture, int discardedEpoch, String discardedText) {
@@ -442,10 +556,7 @@ class RestoredStoreRepairTest {
     private static long importConsistentCopy(RepairTest.Fixture fixture) {
         NewHistory history = fixture.cluster.beginImport();
         history.commit(
-                history.recoverEndedEpoch().orElseThrow(),
-                IdRenewal.ALL,
-                rows -> rows.putPin(PinRow.of(
-                        1, PinRow.Holder.RESTORE, new PinSelector.EarlierEpochs(history.getFirstEpoch()), "", 0)));
+                history.recoverEndedEpoch().orElseThrow(), IdRenewal.ALL, rows -> pinEarlierEpochs(rows, history));
         fixture.replaceOwner();
         return history.getFirstEpoch();
     }

@@ -15,6 +15,7 @@ import io.epochstore.core.format.layout.EnsembleRecords;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.history.IdRenewal;
 import io.epochstore.core.history.NewHistory;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ForwardingObjectStore;
@@ -377,6 +378,22 @@ class StoreIdentityTest {
             assertThat(getSegmentInfo("other", laterReceipt).getError().getReason())
                     .isEqualTo(ErrorReason.COMMIT_LOST);
             assertThat(getSegmentInfo("other", earlierReceipt).hasError()).isFalse();
+            cluster.getNode("other").close();
+        }
+    }
+
+    @Test
+    void oldSnapshotAtTheOriginalEndpointDoesNotServeWithEmptyZooKeeper() throws IOException {
+        ObjectStore snapshot = replicateBucket("");
+        appendText("node-0", "B");
+        cluster.getNode("node-0").close();
+        try (var ensemble = new TestEnsemble(directory.resolve("second"), 1)) {
+            cluster.startNode("other", snapshot, ensemble);
+            String result = cluster.getNode("other").awaitAdmission(TIMEOUT) ? readText("other") : "refused";
+
+            KnownBug.expectFailure(
+                    "bug-snapshot-at-original-endpoint",
+                    () -> assertThat(result).isIn("AB", "refused"));
             cluster.getNode("other").close();
         }
     }

@@ -252,8 +252,13 @@ final class TakeoverLoop {
         }
         absentKeysOfFailedClaim = attempt.getScope().getAbsenceTracker().getAbsentKeys();
         replaceTransition();
+        boolean isRepeated = previous != null && previous.failure().getKey().equals(damage.getKey());
         steps.continueAfter(
-                verificationTasks.fork("verify-damage", () -> absenceVerifier.verifyFailure(damage)),
+                verificationTasks.fork(
+                        "verify-damage",
+                        () -> isRepeated
+                                ? absenceVerifier.verifyRepeatedFailure(damage)
+                                : absenceVerifier.verifyFailure(damage)),
                 verified -> retryClaimLater(hint, attempt.recordFailure(blockedTakeover, verified)));
     }
 

@@ -24,6 +24,7 @@ import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.format.table.BlockCache;
 import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.core.format.table.TableStore;
+import io.epochstore.core.recovery.AncestorLink;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.HistoryBoundary;
 import io.epochstore.core.recovery.HistoryLink;
@@ -201,10 +202,18 @@ public final class NewHistory {
                         renewal.includesAll(),
                         forks.segmentIds.build(),
                         forks.lengths.build(),
-                        Optional.of(new Inheritance(
-                                history, isImport(), store.rereadOnFailure(() -> computeOffsetLimits(snapshot))))),
+                        Optional.of(store.rereadOnFailure(() -> buildInheritance(history, snapshot)))),
                 renewal.includesAll() ? EpochRecord.ALL_SLOTS : base.accountedLogEnd());
         return new HistoryReport(store.containerId(), getFirstEpoch(), base.parentEpoch(), forks.reported);
+    }
+
+    private Inheritance buildInheritance(HistoryRow history, Snapshot snapshot) {
+        boolean hasAncestorRecords = getEndedEpoch() != 0;
+        return new Inheritance(
+                history,
+                isImport(),
+                computeOffsetLimits(snapshot),
+                hasAncestorRecords ? List.of() : AncestorLink.listLinks(snapshot.tables(), history.parentEpoch()));
     }
 
     /** See {@link Inheritance#offsetLimits}. */

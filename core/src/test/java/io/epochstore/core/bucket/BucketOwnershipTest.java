@@ -354,6 +354,25 @@ class BucketOwnershipTest {
     }
 
     @Test
+    void snapshotAtTheUriOfTheOriginalDoesNotWriteInItsBuckets() {
+        runScenario(1, fixture -> {
+            addChunkBucket(fixture, false);
+            fixture.snapshotBucket(ORIGINAL, "snapshot");
+            fixture.addAlias("snapshot", ORIGINAL);
+
+            Throwable refusal = catchThrowable(() -> createObject(fixture.startWriter(ORIGINAL)));
+
+            assertThat(refusal)
+                    .satisfiesAnyOf(
+                            failure -> assertThat(failure).isNull(),
+                            failure -> assertThat(failure).isInstanceOf(BucketOwnershipException.class));
+            KnownBug.expectFailure(
+                    "bug-snapshot-at-original-endpoint",
+                    () -> assertThat(refusal).isNotNull());
+        });
+    }
+
+    @Test
     void upgradeGivesACopyOfFormat3ItsOwnStoreId() {
         runScenario(1, fixture -> {
             fixture.copyBucket(ORIGINAL, "format0@test");

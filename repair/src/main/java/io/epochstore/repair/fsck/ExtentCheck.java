@@ -215,10 +215,14 @@ final class ExtentCheck {
         if (extent.isInLog()) {
             var reader =
                     new RangeReader(inspector.getStore(), context.environment().scheduler());
-            // As in the live log, damage to one copy is a problem although another may be intact.
-            var namedCopy =
-                    new StoredRange.Logged(reader.readSection(extent).operations(), List.of((LogKey) extent.chunk()));
-            return reader.readBytes(namedCopy, extent.startOffset(), extent.length()).length;
+            StoredRange.Logged section = reader.readSection(extent);
+            // As in the live log, damage to one copy is a problem although another may be intact, but an outage is
+            // none.
+            StoredRange.Logged checked =
+                    inspector.getStore().buckets().isReachable(extent.chunk().bucket())
+                            ? new StoredRange.Logged(section.operations(), List.of((LogKey) extent.chunk()))
+                            : section;
+            return reader.readBytes(checked, extent.startOffset(), extent.length()).length;
         }
         return context.chunks().verifyChunk(extent.chunk(), List.of(extent.getLocation()), includePayload);
     }

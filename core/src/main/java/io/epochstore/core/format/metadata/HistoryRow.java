@@ -29,6 +29,11 @@ public record HistoryRow(
         return serialShift * Format.MAX_CONTAINERS;
     }
 
+    /** Returns whether an ancestor allocated {@code storedId}. A discarded history may have used any other id for another segment. */
+    public boolean followsCreationOf(long storedId) {
+        return storedId / Format.MAX_CONTAINERS < firstSerial;
+    }
+
     Row encode() {
         var value = new BinaryWriter();
         writeTo(value);

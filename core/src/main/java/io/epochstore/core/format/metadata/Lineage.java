@@ -67,7 +67,9 @@ public final class Lineage {
                     row,
                     areAllRenewed
                             ? new long[0]
-                            : tables.scanForkedSegmentIds(row.firstEpoch()).toArray()));
+                            : tables.scanForks(row.firstEpoch())
+                                    .mapToLong(ForkRow::segmentId)
+                                    .toArray()));
         }
         return new Lineage(newestFirst.addAll(ROOT.histories).build().reverse());
     }

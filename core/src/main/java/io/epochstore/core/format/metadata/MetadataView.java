@@ -29,7 +29,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -134,7 +133,7 @@ public sealed class MetadataView permits MetadataBatch {
     }
 
     /** Scans the histories after the root, oldest first. */
-    Stream<HistoryRow> scanHistories() {
+    public Stream<HistoryRow> scanHistories() {
         return scanTable(Table.HISTORIES).map(row -> HistoryRow.decode(codec, row));
     }
 
@@ -143,9 +142,10 @@ public sealed class MetadataView permits MetadataBatch {
                 .map(row -> ContinuedVersionRow.decode(codec, row));
     }
 
-    LongStream scanForkedSegmentIds(long firstEpoch) {
+    /** Scans the renewals of ids by the history of {@code firstEpoch}, by stored id. */
+    public Stream<ForkRow> scanForks(long firstEpoch) {
         return rows.scan(Table.FORK_LENGTHS.encodeKey(firstEpoch), Table.FORK_LENGTHS.getEnd(firstEpoch))
-                .mapToLong(row -> codec.decodeKeyField(row.getKey(), 1));
+                .map(row -> ForkRow.decode(codec, row));
     }
 
     /** Returns the length at which the history of {@code firstEpoch} has renewed the segment's id, if it has. */

@@ -56,23 +56,43 @@ public final class AbsenceVerifier {
 
     /** Returns {@code failure}, as a retryable one if it is an absence that no listing confirms. Blocks. */
     public CorruptObjectException verifyFailure(CorruptObjectException failure) {
-        return applyResult(failure, result -> environment.scheduler().awaitCompletion(result, WAIT_TIMEOUT));
+        return applyResult(failure, this::awaitResult, Optional.empty());
+    }
+
+    /**
+     * Like {@link #verifyFailure}, for a key that has failed ever since the previous call. While a new listing runs, the previous one
+     * applies even if it has expired: a caller with long intervals would otherwise never get the result of a slow listing. Blocks.
+     */
+    public CorruptObjectException verifyRepeatedFailure(CorruptObjectException failure) {
+        return applyResult(failure, this::awaitResult, findLatestResult(failure.getKey()));
     }
 
     /** Like {@link #verifyFailure}, but only a later call gets the result of a listing that this one starts. */
     public CorruptObjectException verifyWithoutWaiting(CorruptObjectException failure) {
-        return applyResult(failure, result -> result.state() == Future.State.SUCCESS);
+        return applyResult(failure, result -> result.state() == Future.State.SUCCESS, Optional.empty());
+    }
+
+    private boolean awaitResult(CompletableFuture<Result> result) {
+        return environment.scheduler().awaitCompletion(result, WAIT_TIMEOUT);
+    }
+
+    private synchronized Optional<Result> findLatestResult(String key) {
+        return Optional.ofNullable(resultsByKey.get(key))
+                .filter(result -> result.state() == Future.State.SUCCESS)
+                .map(Futures::getCompleted);
     }
 
     private CorruptObjectException applyResult(
-            CorruptObjectException failure, Predicate<CompletableFuture<Result>> isAvailable) {
+            CorruptObjectException failure,
+            Predicate<CompletableFuture<Result>> isAvailable,
+            Optional<Result> fallback) {
         if (!failure.isMissing() || failure.isRetryable()) {
             return failure;
         }
         CompletableFuture<Result> result = getOrStartListing(failure.getKey());
         Optional<String> retryReason = result != null && isAvailable.test(result)
                 ? Futures.getCompleted(result).retryReason()
-                : Optional.of(PENDING_REASON);
+                : fallback.map(Result::retryReason).orElse(Optional.of(PENDING_REASON));
         return retryReason.map(failure::toRetryableAbsence).orElse(failure);
     }
 

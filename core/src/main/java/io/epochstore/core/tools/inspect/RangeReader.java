@@ -15,6 +15,7 @@ import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads verified bytes from any object that holds a part of a segment. Thread-safe; blocks. */
 public record RangeReader(ContainerStore store, Scheduler scheduler) {
@@ -52,20 +53,23 @@ public record RangeReader(ContainerStore store, Scheduler scheduler) {
      * @throws CorruptObjectException if the extent is lost, or the header of every copy is damaged or absent
      */
     public StoredRange.Logged readSection(ExtentRow extent) {
-        if (extent.isInLog()) {
-            List<LogKey> copies = ExtentReader.listCopies(store, (LogKey) extent.chunk());
-            if (new LogQuorum(store, scheduler)
-                            .readCommittedSlot(copies, /* awaitsLastCopy= */ true)
-                            .slot()
-                    instanceof Slot.Written<StoredLogHeader> slot) {
-                return new StoredRange.Logged(
-                        slot.content().header().findSegment(extent.segmentId()).orElseThrow(), copies);
-            }
-        }
-        throw CorruptObjectException.forMissingObject(
+        Optional<StoredRange.Logged> section =
+                extent.isInLog() ? findSection((LogKey) extent.chunk(), extent.segmentId()) : Optional.empty();
+        return section.orElseThrow(() -> CorruptObjectException.forMissingObject(
                 extent.chunk(),
                 "offsets %d to %d of segment %d are lost"
-                        .formatted(extent.startOffset(), extent.getEndOffset(), extent.segmentId()));
+                        .formatted(extent.startOffset(), extent.getEndOffset(), extent.segmentId())));
+    }
+
+    /** Returns the part of the log chunk {@code key} that has {@code segmentId}, from any copy, or empty if none has it. */
+    public Optional<StoredRange.Logged> findSection(LogKey key, long segmentId) {
+        List<LogKey> copies = ExtentReader.listCopies(store, key);
+        return new LogQuorum(store, scheduler)
+                                .readCommittedSlot(copies, /* awaitsLastCopy= */ true)
+                                .slot()
+                        instanceof Slot.Written<StoredLogHeader> slot
+                ? slot.content().header().findSegment(segmentId).map(section -> new StoredRange.Logged(section, copies))
+                : Optional.empty();
     }
 
     private ByteBuf readPayload(StoredRange.Logged range, long offset, int length) {

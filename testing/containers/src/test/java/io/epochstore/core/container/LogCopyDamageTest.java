@@ -18,6 +18,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.bucket.MonitoredBuckets;
 import io.epochstore.core.bucket.SimulatedBuckets;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
@@ -30,6 +31,9 @@ import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.core.tools.inspect.StoredSegment;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
+import io.epochstore.repair.fsck.Fsck;
+import io.epochstore.repair.fsck.FsckOptions;
+import io.epochstore.repair.fsck.FsckReport;
 import io.epochstore.repair.fsck.Problem;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -182,6 +186,31 @@ class LogCopyDamageTest {
 
             cluster.getObjects().keySet().removeIf(key -> key.startsWith("c3/E1/log/O2."));
             assertThat(cluster.readAll(next, writer)).isEqualTo("one");
+            cluster.clearFaults();
+        });
+    }
+
+    @Test
+    void fsckReadsADamagedExtentWithoutTheBucketThatItNames() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 3);
+            Container owner = cluster.openContainer("owner");
+            appendAndStop(cluster, owner, cluster.createSegment(owner, "a"));
+            checkpointDamagedExtent(cluster, () -> {
+                        buckets.loseBucket(1);
+                        cluster.injectFault(request -> request.key().endsWith(".b1"), TRANSIENT_FAILURE);
+                        cluster.sleepMillis(20_000);
+                    })
+                    .close();
+            ObjectStore objects = cluster.store.connect("fsck", cluster.environment, cluster.allocator);
+            BucketDirectory directory = buckets.openDirectory(objects, cluster.environment);
+            cluster.sleepMillis(20_000);
+
+            FsckReport report =
+                    new Fsck(objects, directory, TestCluster.CLUSTER, cluster.environment, FsckOptions.FULL).run();
+
+            assertThat(report.problems()).isEmpty();
+            assertThat(report.verifiedBytes()).isEqualTo("one".length());
             cluster.clearFaults();
         });
     }

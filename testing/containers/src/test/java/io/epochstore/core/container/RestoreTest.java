@@ -20,6 +20,7 @@ import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.recovery.SkippedEpochs;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.repair.fsck.FsckReport;
 import io.epochstore.simulator.StoreRequest;
@@ -337,7 +338,17 @@ class RestoreTest {
 
             assertThat(assertDiverged(cluster, importCopy(cluster), writer).getOffset())
                     .isZero();
+            expectUnreportedLoss(cluster);
         });
+    }
+
+    /** An operator who has no client with an earlier position also needs a report of the absent segment. */
+    private static void expectUnreportedLoss(TestCluster cluster) {
+        FsckReport report = cluster.runFsck();
+        assertThat(report.segments()).isEmpty();
+        KnownBug.expectFailure(
+                "bug-restore-discards-epoch-silently",
+                () -> assertThat(report.problems()).isNotEmpty());
     }
 
     @ParameterizedTest
@@ -355,6 +366,9 @@ class RestoreTest {
 
             assertThat(assertDiverged(cluster, importCopy(cluster), writer).getOffset())
                     .isEqualTo(copiesLogFirst ? "restored;".length() : 0);
+            if (!copiesLogFirst) {
+                expectUnreportedLoss(cluster);
+            }
         });
     }
 
