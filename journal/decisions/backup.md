@@ -113,5 +113,4 @@ once a backup supersedes these attempts. The model's sweep has the same two step
 
 ## Not built
 
-- A promotion after a repair that rebuilt lost rows in only some containers. Such a history may reference a dropped key again.
-- A late duplicate of the DELETE with which `backup verify --store` replaces a corrupt chunk can remove the new copy. The next verification finds that.
+Two former entries are built: a [promotion across generations](backup-protection.md#promotion), and a [replacement that survives a late DELETE](../bugs/bug-repository-damage-spoils-later-backups.md).

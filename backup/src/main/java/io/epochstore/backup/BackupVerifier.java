@@ -105,7 +105,7 @@ public final class BackupVerifier {
         try {
             copier.verifyChunk(key, directory);
         } catch (CorruptObjectException failure) {
-            if (tryRecopy(key, directory)) {
+            if (tryRecopy(key, version.getManifest().generation())) {
                 recopiedChunkCount.incrementAndGet();
             } else if (version.getManifest().damagedKeys().contains(key)) {
                 addProblem("object " + key.format() + " was damaged in the store when the backup copied it");
@@ -115,17 +115,13 @@ public final class BackupVerifier {
         }
     }
 
-    private boolean tryRecopy(ChunkKey key, ChunkDirectory directory) {
+    private boolean tryRecopy(ChunkKey key, int generation) {
         if (source.isEmpty()) {
             return false;
         }
         try {
-            copier.replaceChunk(
-                    key,
-                    source.get(),
-                    directory,
-                    () -> repository.deleteObjects(List.of(directory.formatPath(key.format()))));
-            copier.verifyChunk(key, directory);
+            copier.replaceChunk(key, source.get(), repository, generation);
+            copier.verifyChunk(key, repository.openChunks(generation));
             return true;
         } catch (CorruptObjectException _) {
             return false;

@@ -200,6 +200,7 @@ public final class ClusterRestore {
                                 : version.scanChunks(),
                         objects,
                         buckets.getRecord()));
+        promotion.ifPresent(directory -> copySpareChunks(directory.generation(), pending, objects));
         forEachVersion(pending, version -> copyLostAndFound(version, objects, buckets.getRecord()));
         List<HistoryReport> reports =
                 mapContainers(pending, container -> commitContainer(container, buckets.getRecord(), inPlace));
@@ -352,6 +353,19 @@ public final class ClusterRestore {
                 copier.salvageChunk(key, repository.openDamagedChunks(manifest.generation()), objects);
             }
         });
+    }
+
+    /** Nodes do not read spare chunks, so each must be at its key. */
+    private void copySpareChunks(int generation, List<PendingContainer> containers, ObjectStore objects) {
+        copier.forEachChunk(
+                repository
+                        .listSpareChunks(generation)
+                        .filter(key -> containers.stream()
+                                .map(PendingContainer::version)
+                                .anyMatch(version -> version.getManifest().containerId() == key.containerId()
+                                        && version.isReferenced(key)))
+                        .map(key -> new ChunkReference(key, 0)),
+                chunk -> copier.copyChunk(chunk.key(), repository.openSpareChunks(generation), objects));
     }
 
     private void copyLostAndFound(StoredVersion version, ObjectStore objects, BucketRecord buckets) {

@@ -42,13 +42,14 @@ final class ContainerBackup {
     private final SourceCluster source;
     private final PinLease lease;
     private final ChunkCopier copier;
-    private final Optional<PartialCopy> base;
+    private final Optional<Backup> latestBackup;
     private final ContainerStore sourceStore;
     private final Optional<Manifest> latestManifest;
     private final StoredVersion version;
     private final int generation;
     private final Map<String, ChunkKey> damagedKeys = new ConcurrentSkipListMap<>();
     private final Set<Integer> copiedBuckets = new ConcurrentSkipListSet<>();
+    private Optional<PartialCopy> base;
     private List<ChunkReference> changedChunks = List.of();
 
     /**
@@ -83,7 +84,15 @@ final class ContainerBackup {
                         sourceStore,
                         pinned,
                         rows -> lineage.continuesVersion(earlier.historyEpoch(), earlier.version(), rows));
-        latestManifest = latestBackup.map(backup -> repository.readManifest(backup, containerId));
+        this.latestBackup = latestBackup;
+        latestManifest = latestBackup.flatMap(backup -> {
+            try {
+                return Optional.of(repository.readManifest(backup, containerId));
+            } catch (CorruptObjectException failure) {
+                reportBaseDamage(failure);
+                return Optional.empty();
+            }
+        });
         base = earlierCopy
                 .or(() -> latestManifest.map(PartialCopy::ofComplete))
                 .filter(copy -> isContinued.test(copy.manifest()));
@@ -138,11 +147,37 @@ final class ContainerBackup {
                     throw describeTableDamage(failure);
                 }));
         if (baseVersion.isPresent()) {
-            changedChunks = version.listDataChunksNotIn(baseVersion.get());
-            changedChunks.forEach(onPlanned);
-        } else {
-            version.scanDataChunks().forEach(onPlanned);
+            try {
+                changedChunks = version.listDataChunksNotIn(baseVersion.get());
+                changedChunks.forEach(onPlanned);
+                return;
+            } catch (CorruptObjectException failure) {
+                reportBaseDamage(failure);
+                replaceDamagedTables();
+                // The version still continues the generation, so the scan keeps the chunks that are there.
+                base = Optional.empty();
+            }
         }
+        version.scanDataChunks().forEach(onPlanned);
+    }
+
+    /** Throws {@code failure} if a prune can explain it. */
+    private void reportBaseDamage(CorruptObjectException failure) {
+        if (!repository.readCatalog().findLatest().equals(latestBackup)) {
+            throw failure;
+        }
+        LoggerFactory.getLogger(ContainerBackup.class)
+                .warn("The latest backup is damaged, so this one checks every chunk: {}", failure.getMessage());
+    }
+
+    private void replaceDamagedTables() {
+        copier.forEachChunk(version.listTables().stream(), table -> {
+            try {
+                copier.verifyChunk(table.key(), repository.openChunks(generation));
+            } catch (CorruptObjectException _) {
+                copier.replaceChunk(table.key(), source.getObjects(), repository, generation);
+            }
+        });
     }
 
     /**

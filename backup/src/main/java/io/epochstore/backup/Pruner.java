@@ -1,5 +1,6 @@
 package io.epochstore.backup;
 
+import com.google.common.collect.Lists;
 import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
@@ -179,9 +180,15 @@ public final class Pruner {
         ChunkDirectory directory = repository.openChunks(generation);
         chunks.map(ChunkReference::key)
                 .filter(isNeeded.negate())
-                .map(key -> directory.formatPath(key.format()))
+                .map(ChunkKey::format)
                 .gather(Gatherers.windowFixed(ObjectStore.MAX_DELETE_KEYS))
-                .forEach(this::deletePaths);
+                .forEach(keys -> {
+                    if (repository.mayHaveSpareChunks(generation)) {
+                        repository.deleteObjects(
+                                Lists.transform(keys, repository.openSpareChunks(generation)::formatPath));
+                    }
+                    deletePaths(Lists.transform(keys, directory::formatPath));
+                });
     }
 
     private void deletePaths(List<String> paths) {

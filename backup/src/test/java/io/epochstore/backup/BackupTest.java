@@ -24,6 +24,7 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ForwardingObjectStore;
 import io.epochstore.objectstore.ObjectContent;
@@ -50,6 +51,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
     private static final int SEED_COUNT = 3;
@@ -122,6 +125,30 @@ class BackupTest {
             Follower follower = site.environment.scheduler().await(scheduler.fork("open", () -> createFollower(host)));
             var _ = scheduler.forkAction("follow", () -> follower.followCluster(Duration.ofSeconds(20), _ -> {}));
             return follower;
+        }
+
+        /** Returns a backup in which a verification has replaced a chunk. The duplicate of its DELETE has executed since. */
+        Backup replaceChunkWithLateDelete() {
+            Backup backup = cluster.createBackup();
+            findSegmentChunk(TestSite.REPOSITORY)[7] ^= 1;
+            site.store.setFaultInjector(
+                    request -> request.clientName().startsWith("verify") && request.operation() == Operation.DELETE
+                            ? new StoreFault.Duplicate(Duration.ofMinutes(1))
+                            : new StoreFault.None());
+            assertThat(verifyWithSource(backup).recopiedChunkCount()).isOne();
+            site.sleep(Duration.ofMinutes(2));
+            return backup;
+        }
+
+        BackupVerifier.Report verifyWithSource(Backup backup) {
+            return site.runCommand(
+                    "verify",
+                    host -> new BackupVerifier(
+                                    host.openRepository(),
+                                    Optional.of(host.openRetryingBucket("source0")),
+                                    TestSite.SMALL_PARTS,
+                                    new Progress())
+                            .verifyBackup(backup));
         }
 
         List<Backup> listBackups() {
@@ -320,17 +347,56 @@ class BackupTest {
             assertThat(fixture.site.verifyBackups()).singleElement().asString().contains("/segment/");
             assertThatThrownBy(() -> fixture.restoreBackup(backup)).isInstanceOf(CorruptObjectException.class);
 
-            BackupVerifier.Report report = fixture.site.runCommand(
-                    "verify",
-                    host -> new BackupVerifier(
-                                    host.openRepository(),
-                                    Optional.of(host.openRetryingBucket("source0")),
-                                    TestSite.SMALL_PARTS,
-                                    new Progress())
-                            .verifyBackup(backup));
+            BackupVerifier.Report report = fixture.verifyWithSource(backup);
 
             assertThat(report.recopiedChunkCount()).isOne();
             assertThat(report.problems()).isEmpty();
+            fixture.segment.verifyRestored(fixture.restoreBackup(backup), backup);
+        });
+    }
+
+    @Test
+    void replacedChunkSurvivesALateDuplicateOfItsDelete() {
+        runScenario(fixture -> {
+            fixture.appendChunks(3);
+            Backup backup = fixture.replaceChunkWithLateDelete();
+
+            assertThat(fixture.site.verifyBackups()).isEmpty();
+            fixture.segment.verifyRestored(fixture.restoreBackup(backup), backup);
+            fixture.segment.delete();
+            fixture.cluster.callOwner(CONTAINER_ID, Container::collectNow);
+            fixture.cluster.createBackup();
+            fixture.pruneBackups(1L);
+            assertThat(fixture.site.findLeakedObjects()).isEmpty();
+        });
+    }
+
+    @Test
+    void promotionRecreatesAReplacedChunkThatALateDeleteHasRemoved() {
+        runScenario(fixture -> {
+            fixture.appendChunks(3);
+            Backup backup = fixture.replaceChunkWithLateDelete();
+
+            List<String> bucketNames =
+                    fixture.site.runCommand("promote", host -> host.promoteBackup(backup, List.of()));
+
+            fixture.segment.verifyRestored(new TestCluster(fixture.site, bucketNames), backup);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/table/", "/manifests/"})
+    void backupSucceedsAfterTheLossOfMetadataOfTheLatestOne(String lostKeyPart) {
+        runScenario(fixture -> {
+            fixture.appendChunks(10);
+            fixture.cluster.createBackup();
+            fixture.site.getObjects(TestSite.REPOSITORY).keySet().removeIf(key -> key.contains(lostKeyPart));
+            fixture.appendChunks(1);
+
+            Backup backup = fixture.cluster.createBackup();
+            fixture.pruneBackups(1L);
+
+            assertThat(fixture.site.verifyBackups()).isEmpty();
             fixture.segment.verifyRestored(fixture.restoreBackup(backup), backup);
         });
     }
@@ -435,6 +501,23 @@ class BackupTest {
             assertThat(cluster.callOwner(CONTAINER_ID, owner -> owner.getSegmentInfo(copyId))
                             .startOffset())
                     .isEqualTo(4000);
+        });
+    }
+
+    @Test
+    void segmentIsRestoredFromTheIntactBlocksOfADamagedChunk() {
+        runScenario(fixture -> {
+            fixture.appendChunks(1);
+            byte[] chunk = fixture.findSegmentChunk("source0");
+            // A read of an extent does not need the footer.
+            chunk[chunk.length - 1] ^= 1;
+            Backup backup = fixture.cluster.createBackup();
+            assertThat(backup.damagedChunkCount()).isOne();
+
+            fixture.site.runCommand(
+                    "restore", host -> fixture.cluster.restoreSegment(host, backup, CONTAINER_ID, "truck", "copy"));
+
+            fixture.segment.verifyRestored(fixture.cluster, backup, "copy");
         });
     }
 
@@ -774,6 +857,43 @@ class BackupTest {
                     .isEqualTo(Map.of(2L, PruneGuard.Reason.HOLD, 3L, PruneGuard.Reason.HOLD));
 
             assertThat(fixture.listBackups()).extracting(Backup::backupId).containsExactly(2L, 3L, 5L);
+        });
+    }
+
+    @Test
+    void pruneKeepsTheOnlyCopyOfBytesThatAreHeldSinceTheLatestBackup() {
+        runScenario(fixture -> {
+            fixture.segment.appendBytes(100);
+            Backup first = fixture.cluster.createBackup();
+            fixture.segment.delete();
+            fixture.cluster.createBackup();
+            var hold = new SegmentRule.Hold(new SegmentRule.Key("case", "truck", /* isPrefix= */ false), "");
+            fixture.cluster.callOwner(
+                    CONTAINER_ID,
+                    owner -> owner.getRules().changeRules(List.of(hold), List.of(), OptionalLong.empty()));
+
+            fixture.site.pruneUnprotectedBackups();
+
+            List<Backup> backups = fixture.listBackups();
+            KnownBug.expectFailure(
+                    "bug-prune-drops-held-or-read-backup",
+                    () -> assertThat(backups).contains(first));
+        });
+    }
+
+    @Test
+    void backupReplacesASharedChunkThatIsDamagedInTheRepository() {
+        runScenario(fixture -> {
+            fixture.appendChunks(3);
+            fixture.cluster.createBackup();
+            fixture.findSegmentChunk(TestSite.REPOSITORY)[7] ^= 1;
+
+            fixture.cluster.createBackup();
+
+            List<String> problems = fixture.site.verifyBackups();
+            KnownBug.expectFailure(
+                    "bug-repository-damage-spoils-later-backups",
+                    () -> assertThat(problems).isEmpty());
         });
     }
 

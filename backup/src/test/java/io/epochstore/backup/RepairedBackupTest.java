@@ -13,6 +13,7 @@ import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
+import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.repair.Decision;
@@ -195,9 +196,12 @@ class RepairedBackupTest {
                 assertThat(site.pruneUnprotectedBackups()).isEqualTo(Map.of(1L, PruneGuard.Reason.DAMAGE));
             }
 
-            var promoted = new TestCluster(
-                    site, site.runCommand("promote", host -> host.promoteBackup(intact, List.of("log"))));
+            long backedUpEpoch = findHighestEpoch(site);
 
+            List<String> bucketNames = site.runCommand("promote", host -> host.promoteBackup(intact, List.of("log")));
+
+            assertThat(findHighestEpoch(site)).isGreaterThan(backedUpEpoch);
+            var promoted = new TestCluster(site, bucketNames);
             segment.verifyRestored(promoted, intact);
         });
     }
@@ -311,6 +315,15 @@ class RepairedBackupTest {
                     buckets.formatBucketCount(),
                     Lists.transform(buckets.addedBuckets(), bucket -> bucket.withState(BucketRecord.State.RETIRED)));
         }
+    }
+
+    private static long findHighestEpoch(TestSite site) {
+        return site.snapshotRepository()
+                .listChunks()
+                .filter(chunk -> chunk.key() instanceof TableKey)
+                .mapToLong(chunk -> chunk.key().epoch())
+                .max()
+                .orElseThrow();
     }
 
     private static void appendChunks(TestCluster cluster, RecordedSegment segment, int chunkCount) {

@@ -1,6 +1,7 @@
 package io.epochstore.backup.copy;
 
 import com.google.common.base.Throwables;
+import io.epochstore.backup.repository.Repository;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -107,15 +108,17 @@ public final class ChunkCopier {
         if (target.exists(key.format())) {
             scheduler.await(target.syncObject(key.format(), scheduler));
         } else {
-            replaceChunk(key, source, target, () -> {});
+            try (LoadedChunk chunk = loadVerified(key, source)) {
+                storeChunk(chunk, target);
+            }
         }
     }
 
-    /** Like {@link #copyChunk}, but runs {@code deleteTarget} between the verification and the PUT. */
-    public void replaceChunk(ChunkKey key, ObjectStore source, ObjectStore target, Runnable deleteTarget) {
+    /** Like {@link #copyChunk}, for a chunk that is corrupt or absent in {@code generation} of {@code repository}. */
+    public void replaceChunk(ChunkKey key, ObjectStore source, Repository repository, int generation) {
         try (LoadedChunk chunk = loadVerified(key, source)) {
-            deleteTarget.run();
-            storeChunk(chunk, target);
+            repository.replaceChunk(generation, key, chunk.bytes());
+            progress.addTransferred(chunk.bytes().readableBytes());
         }
     }
 

@@ -27,8 +27,11 @@ public final class ChunkDirectory implements ObjectStore {
     private final ObjectStore bucket;
     private final String prefix;
     private final BucketLayout layout;
+    private final @Nullable ChunkDirectory spares;
 
-    ChunkDirectory(ObjectStore bucket, String prefix, BucketLayout layout) {
+    /** A read of an absent chunk returns its copy in {@code spares}. */
+    ChunkDirectory(ObjectStore bucket, String prefix, BucketLayout layout, @Nullable ChunkDirectory spares) {
+        this.spares = spares;
         this.bucket = bucket;
         this.prefix = prefix;
         this.layout = layout;
@@ -50,7 +53,14 @@ public final class ChunkDirectory implements ObjectStore {
 
     @Override
     public Optional<ObjectContent> read(String key, ByteRange range) {
-        return bucket.read(formatPath(key), range);
+        Optional<ObjectContent> content = bucket.read(formatPath(key), range);
+        return content.isPresent() || spares == null ? content : spares.read(key, range);
+    }
+
+    /** Ignores the spare copies. */
+    @Override
+    public boolean exists(String key) {
+        return bucket.exists(formatPath(key));
     }
 
     @Override

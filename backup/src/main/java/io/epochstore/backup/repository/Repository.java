@@ -29,6 +29,7 @@ import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.runtime.Environment;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +44,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** The backups of one cluster, in one bucket or prefix. Thread-safe; methods that make a request block. */
@@ -55,6 +57,7 @@ public final class Repository {
     private static final String CATALOG_PREFIX = "catalog/V";
     private static final String MANIFEST_PREFIX = "manifests/";
     private static final String CHUNK_PREFIX = "chunks/";
+    private static final String SPARE_MARKER = "used";
     private static final String HISTORY_PREFIX = "histories/c";
     private static final String READER_PREFIX = "readers/";
     private static final Pattern HISTORY_PATTERN = Pattern.compile(HISTORY_PREFIX + "[0-9]+/E([0-9]{1,19})");
@@ -62,7 +65,7 @@ public final class Repository {
             Pattern.compile(READER_PREFIX + "B([0-9]{1,18})/([0-9a-f]+)/T([0-9]{1,18})");
     private static final Pattern MANIFEST_PATTERN = Pattern.compile(MANIFEST_PREFIX + "A([0-9]{1,9})/c[0-9]+");
     private static final Pattern CHUNK_PATTERN =
-            Pattern.compile(CHUNK_PREFIX + "G([0-9]{1,9})/(?:damaged/)?b[0-9]+/(.+)");
+            Pattern.compile(CHUNK_PREFIX + "G([0-9]{1,9})/(?:damaged/|spare/)?b[0-9]+/(.+)");
     private static final long BLOCK_CACHE_BYTES = 64 << 20;
 
     private final ObjectStore bucket;
@@ -282,18 +285,55 @@ public final class Repository {
 
     /** Returns the verified chunks of {@code generation}. */
     public ChunkDirectory openChunks(int generation) {
-        return openDirectory(CHUNK_PREFIX + "G" + generation + "/");
+        return openDirectory(CHUNK_PREFIX + "G" + generation + "/", openSpareChunks(generation));
+    }
+
+    /** Returns the second copies of the chunks that {@link #replaceChunk} has stored. */
+    public ChunkDirectory openSpareChunks(int generation) {
+        return openDirectory(formatSparePrefix(generation), null);
+    }
+
+    /** Returns false if {@code generation} has never had a spare chunk. */
+    public boolean mayHaveSpareChunks(int generation) {
+        return bucket.exists(formatSparePrefix(generation) + SPARE_MARKER);
+    }
+
+    public Stream<ChunkKey> listSpareChunks(int generation) {
+        return matchKeys(formatSparePrefix(generation), CHUNK_PATTERN)
+                .flatMap(path -> ChunkKey.parse(path.group(2)).stream());
+    }
+
+    /** Replaces a corrupt chunk with {@code content}. A duplicate of the DELETE can execute at any later time, so it first stores a spare copy. */
+    public void replaceChunk(int generation, ChunkKey key, ByteBuf content) {
+        createMarker(formatSparePrefix(generation) + SPARE_MARKER);
+        openSpareChunks(generation).create(key.format(), content);
+        ChunkDirectory directory = openChunks(generation);
+        deleteObjects(List.of(directory.formatPath(key.format())));
+        directory.create(key.format(), content);
+    }
+
+    private static String formatSparePrefix(int generation) {
+        return CHUNK_PREFIX + "G" + generation + "/spare/";
     }
 
     /** Returns the chunks of {@code generation} that failed verification in the source or are in its lost+found, as they were there. */
     public ChunkDirectory openDamagedChunks(int generation) {
-        return openDirectory(CHUNK_PREFIX + "G" + generation + "/damaged/");
+        return openDirectory(CHUNK_PREFIX + "G" + generation + "/damaged/", null);
     }
 
-    /** Returns the store in which the chunks of {@code manifest} have their original keys. */
+    /** Returns the store in which the chunks of {@code manifest} have their original keys. A damaged one has its intact blocks. */
     public ContainerStore openContainer(Manifest manifest) {
-        return new ContainerStore(
-                openChunks(manifest.generation()), identity.clusterId(), manifest.containerId(), rereader);
+        ObjectStore chunks = new ForwardingObjectStore(openChunks(manifest.generation())) {
+            @Override
+            public Optional<ObjectContent> read(String key, ByteRange range) {
+                return delegate.read(key, range)
+                        .or(() -> ChunkKey.parse(key)
+                                .filter(manifest.damagedKeys()::contains)
+                                .flatMap(_ ->
+                                        openDamagedChunks(manifest.generation()).read(key, range)));
+            }
+        };
+        return new ContainerStore(chunks, identity.clusterId(), manifest.containerId(), rereader);
     }
 
     /** Returns the tables of {@code manifest}. Makes no request. */
@@ -353,8 +393,8 @@ public final class Repository {
         return KeyListing.streamKeys(bucket, prefix).map(pattern::matcher).filter(Matcher::matches);
     }
 
-    private ChunkDirectory openDirectory(String prefix) {
-        return new ChunkDirectory(bucket, prefix, BucketLayout.of(identity.formatBucketCount()));
+    private ChunkDirectory openDirectory(String prefix, @Nullable ChunkDirectory spares) {
+        return new ChunkDirectory(bucket, prefix, BucketLayout.of(identity.formatBucketCount()), spares);
     }
 
     private static void createRecord(

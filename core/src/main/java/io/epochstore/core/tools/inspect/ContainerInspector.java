@@ -23,6 +23,7 @@ import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -80,6 +81,8 @@ public final class ContainerInspector {
 
     private final Takeover recovery;
     private final TableStore tables;
+    private final Scheduler scheduler;
+    private final SharedVersion shared;
     private Version version;
 
     /** Recovers the first version. Blocks. */
@@ -89,14 +92,18 @@ public final class ContainerInspector {
         recovery = new Takeover(store, environment);
         tables = new TableStore(store, environment.scheduler(), cache, TableSettings.DEFAULT);
         version = toVersion(recovery.recoverReadOnlyWithRereads(TakeoverHint.NONE));
+        scheduler = environment.scheduler();
+        shared = new SharedVersion(version);
     }
 
-    /** Starts at the version of {@code original}, and shares its cache, for another task. */
+    /** Starts at the version of {@code original}, and shares its cache and its recoveries, for another task. */
     ContainerInspector(ContainerInspector original, Environment environment) {
         store = original.store;
         recovery = new Takeover(store, environment);
         tables = original.tables;
         version = original.version;
+        scheduler = environment.scheduler();
+        shared = original.shared;
     }
 
     public ContainerStore getStore() {
@@ -113,7 +120,7 @@ public final class ContainerInspector {
 
     /** Moves to a version that includes everything committed before this call. */
     public void refreshVersion() {
-        version = toVersion(recovery.recoverReadOnly(TakeoverHint.NONE));
+        version = shared.refreshVersion(() -> toVersion(recovery.recoverReadOnly(TakeoverHint.NONE)), scheduler);
     }
 
     /**
@@ -181,6 +188,7 @@ public final class ContainerInspector {
 
     /** Runs {@code query}, which must have no side effects, and repeats it on a newer version if a table chunk was collected. */
     public <T> T runQuery(Function<Version, T> query) {
+        version = shared.getLatest();
         for (int attempt = 0; attempt < MAX_QUERY_ATTEMPTS; attempt++) {
             try {
                 return query.apply(version);
