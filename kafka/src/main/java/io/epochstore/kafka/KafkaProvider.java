@@ -11,11 +11,12 @@ import io.epochstore.kafka.group.GroupMonitor;
 import io.epochstore.kafka.group.GroupRegistry;
 import io.epochstore.kafka.group.TopicImageCache;
 import io.epochstore.kafka.partition.BatchBoundaries;
-import io.epochstore.kafka.partition.PartitionEnds;
 import io.epochstore.kafka.partition.Partitions;
+import io.epochstore.kafka.partition.RemotePartitions;
 import io.epochstore.kafka.topic.ClusterMap;
 import io.epochstore.kafka.topic.ClusterSegments;
 import io.epochstore.kafka.topic.LocalContainers;
+import io.epochstore.kafka.topic.PeerAssignmentMonitor;
 import io.epochstore.kafka.topic.TopicCache;
 import io.epochstore.kafka.topic.TopicCatalog;
 import io.epochstore.kafka.topic.TopicMonitor;
@@ -43,6 +44,8 @@ public final class KafkaProvider implements ExtensionProvider {
         var cluster = new ClusterMap(node.context());
         var segments =
                 new ClusterSegments(node.clusterId(), cluster, node.platform().peerChannels());
+        var assignmentMonitor = new PeerAssignmentMonitor(cluster, segments);
+        assignmentMonitor.start();
         var catalog = new TopicCatalog(segments, environment);
         var containers = new LocalContainers(node.appends().router().restrictToScope(NameScope.KAFKA), cluster);
         var topics = new TopicCache(catalog, environment, node.heapBytes() / TOPIC_CACHE_DIVISOR);
@@ -59,12 +62,12 @@ public final class KafkaProvider implements ExtensionProvider {
         topicMonitor.start();
         var pauses = new PauseDetector(environment);
         pauses.start();
-        PartitionEnds partitionEnds = PartitionEnds.create(segments);
+        var remotePartitions = new RemotePartitions(segments, cluster);
         var groups =
                 new GroupRegistry(containers::getContainerOfName, environment, node.heapBytes() / GROUP_CACHE_DIVISOR);
         var groupMonitor = new GroupMonitor(
                 groups,
-                new GroupMonitor.ClusterReader(containers::listRunningContainers, catalog::findEntry, partitionEnds),
+                new GroupMonitor.ClusterReader(containers::listRunningContainers, catalog::findEntry, remotePartitions),
                 registry);
         groupMonitor.start();
         var context = new BrokerContext(
@@ -77,7 +80,7 @@ public final class KafkaProvider implements ExtensionProvider {
                 containers,
                 node.appends().credits().getBudget(),
                 new Partitions(containers, topics, environment, node.heapBytes() / PARTITION_CACHE_DIVISOR),
-                partitionEnds,
+                remotePartitions,
                 groups,
                 new TopicImageCache(catalog, environment),
                 new TopicListings(catalog, environment.scheduler(), node.heapBytes() / LISTING_DIVISOR),
@@ -95,6 +98,7 @@ public final class KafkaProvider implements ExtensionProvider {
                 groupMonitor.close();
                 topicMonitor.close();
                 pauses.close();
+                assignmentMonitor.close();
                 segments.close();
             }
         };

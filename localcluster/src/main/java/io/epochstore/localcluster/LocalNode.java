@@ -106,6 +106,11 @@ public final class LocalNode {
         requireProxies().isolateNode();
     }
 
+    /** Silently blocks only traffic with ZooKeeper, until {@link #reconnectToPeers}. */
+    public void isolateFromZooKeeper() {
+        requireProxies().isolateFromZooKeeper();
+    }
+
     public void reconnectToPeers() {
         requireProxies().reconnectNode();
     }

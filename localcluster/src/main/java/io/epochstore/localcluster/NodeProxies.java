@@ -24,6 +24,7 @@ final class NodeProxies implements AutoCloseable {
     private final int peerPort = LoopbackPorts.findFreePort();
     private final int clientPort = LoopbackPorts.findFreePort();
     private final Partition clientPartition = new Partition();
+    private final Partition zooKeeperPartition = new Partition();
 
     NodeProxies(Partition partition, int nodeIndex) {
         this.partition = partition;
@@ -44,10 +45,10 @@ final class NodeProxies implements AutoCloseable {
         TcpProxy peerProxy =
                 new TcpProxy(peerPort, nodeAddress, source -> partition.awaitConnected(source.getHostAddress(), host));
         proxies.add(peerProxy);
-        TcpProxy zooKeeperProxy = new TcpProxy(
-                0,
-                CompletableFuture.completedFuture(zooKeeperAddress),
-                _ -> partition.awaitConnected(host, ZOOKEEPER_HOST));
+        TcpProxy zooKeeperProxy = new TcpProxy(0, CompletableFuture.completedFuture(zooKeeperAddress), _ -> {
+            partition.awaitConnected(host, ZOOKEEPER_HOST);
+            zooKeeperPartition.awaitConnected(host, ZOOKEEPER_HOST);
+        });
         proxies.add(zooKeeperProxy);
         List<String> arguments = new ArrayList<>(List.of(
                 "--bind",
@@ -71,12 +72,17 @@ final class NodeProxies implements AutoCloseable {
         clientPartition.reconnectHost(host);
     }
 
+    void isolateFromZooKeeper() {
+        zooKeeperPartition.isolateHost(host);
+    }
+
     void isolateNode() {
         partition.isolateHost(host);
     }
 
     void reconnectNode() {
         partition.reconnectHost(host);
+        zooKeeperPartition.reconnectHost(host);
     }
 
     /** Stops listening, so that the peers of a dead node get a refused connection, as they do without a proxy. */

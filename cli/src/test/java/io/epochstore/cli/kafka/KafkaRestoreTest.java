@@ -4,6 +4,7 @@ import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import io.epochstore.cli.Main;
 import io.epochstore.cli.RunningCluster;
@@ -18,12 +19,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
@@ -223,6 +226,46 @@ class KafkaRestoreTest {
             assertThat(cluster.client().listSegments("kafka/"))
                     .hasSize(2)
                     .allMatch(segment -> segment.retention().maxAgeMillis() == 7_200_000);
+        }
+    }
+
+    /** The restored records precede the commit, so no comparison of times reveals that the group has not read them. */
+    @Test
+    void groupResumesWhereItsRecordsDivergeFromTheRestoredOnes(@TempDir Path directory) throws Exception {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
+            String address = cluster.processes().getNodeAddresses().getFirst();
+            String server = "--server=" + address;
+            var clients = new KafkaClients(address);
+            // Enough partitions for a listing of their segments.
+            List<TopicPartition> partitions = clients.createTopic("diverged", 40, Map.of());
+            StoreUri store = StoreUri.parse(cluster.processes().getStoreUri());
+            List<String> repositories = List.of(
+                    "--repository=" + store.appendPrefix("early/"), "--repository=" + store.appendPrefix("late/"));
+            for (String repository : repositories) {
+                clients.produceRecords(partitions, 10);
+                runCommand("backup", "create", repository, "--store=" + store, server);
+            }
+            List<String> options = cluster.client()
+                    .listSegments("kafka/")
+                    .map(segment -> "--segment=" + segment.name())
+                    .toList();
+            try (Admin admin = clients.createAdmin()) {
+                for (String repository : repositories) {
+                    admin.deleteTopics(List.of(partitions.getFirst().topic()))
+                            .all()
+                            .get();
+                    runCommand(Stream.concat(Stream.of("restore", repository, server), options.stream())
+                            .toArray(String[]::new));
+                    if (repository.equals(repositories.getFirst())) {
+                        clients.produceRecords(partitions, 5);
+                        admin.alterConsumerGroupOffsets("group", Maps.toMap(partitions, _ -> new OffsetAndMetadata(15)))
+                                .all()
+                                .get();
+                        assertThat(clients.readCommittedOffsets("group")).isEqualTo(Maps.toMap(partitions, _ -> 15L));
+                    }
+                }
+            }
+            assertThat(clients.readCommittedOffsets("group")).isEqualTo(Maps.toMap(partitions, _ -> 10L));
         }
     }
 

@@ -4,9 +4,9 @@ import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.kafka.group.GroupRegistry;
 import io.epochstore.kafka.group.TopicImageCache;
 import io.epochstore.kafka.partition.Partition;
-import io.epochstore.kafka.partition.PartitionEnds;
 import io.epochstore.kafka.partition.PartitionReader;
 import io.epochstore.kafka.partition.Partitions;
+import io.epochstore.kafka.partition.RemotePartitions;
 import io.epochstore.kafka.topic.ClusterMap;
 import io.epochstore.kafka.topic.LocalContainers;
 import io.epochstore.kafka.topic.Topic;
@@ -40,7 +40,7 @@ public record BrokerContext(
         LocalContainers containers,
         MemoryBudget appendBudget,
         Partitions partitions,
-        PartitionEnds partitionEnds,
+        RemotePartitions remotePartitions,
         GroupRegistry groups,
         TopicImageCache topicImages,
         TopicListings listings,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstore.kafka.partition.Partition;
 import io.epochstore.kafka.partition.PartitionReader;
 import io.epochstore.kafka.partition.PartitionTail;
+import io.epochstore.kafka.partition.PendingLoads;
 import io.epochstore.kafka.partition.ReadAhead;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.runtime.Futures;
@@ -13,7 +14,9 @@ import io.grpc.Deadline;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +54,7 @@ final class FetchOperation {
     private final Request request;
     private final FetchRequestData body;
     private final List<Item> items = new ArrayList<>();
+    private final Deadline arrival = BrokerContext.createDeadline(Duration.ZERO);
     private volatile boolean hasErrors;
 
     /** Ends the current wait. */
@@ -74,11 +78,18 @@ final class FetchOperation {
         /** Whether the pending load of the state is linearizable. */
         boolean confirming;
 
+        /** Whether an earlier fetch has started the pending load. */
+        boolean inherited;
+
         Item(String topicName, FetchPartition query, Partition partition, PartitionData answer) {
             this.topicName = topicName;
             this.query = query;
             this.partition = partition;
             this.answer = answer;
+        }
+
+        PendingLoads.Key getLoadKey() {
+            return new PendingLoads.Key(partition.getSegmentName(), query.fetchOffset());
         }
 
         int getResponseBytes() {
@@ -124,7 +135,9 @@ final class FetchOperation {
         Deadline waitDeadline =
                 Deadline.after(Math.clamp(body.maxWaitMs(), 0, MAX_WAIT.toMillis()), TimeUnit.MILLISECONDS);
         resolvePartitions(response);
+        inheritLoads();
         waitForRecords(waitDeadline);
+        retainLoads();
         if (!request.getDisconnection().isDone()) {
             readRecords(waitDeadline);
             planReadAhead();
@@ -160,6 +173,35 @@ final class FetchOperation {
         }
     }
 
+    private void inheritLoads() {
+        Map<PendingLoads.Key, PendingLoads.Load> loads =
+                request.getSession().pendingLoads().takeLoads();
+        for (Item item : items) {
+            PendingLoads.Load load = loads.get(item.getLoadKey());
+            if (load != null && mayReportError(load, item.query.fetchOffset())) {
+                item.load = load.state();
+                item.confirming = load.isLinearizable();
+                item.inherited = true;
+            }
+        }
+    }
+
+    /** Any other result is no more recent than the state that the partition knows. */
+    private static boolean mayReportError(PendingLoads.Load load, long offset) {
+        return load.state().state() != Future.State.SUCCESS
+                || offset > load.state().resultNow().tail().endOffset();
+    }
+
+    private void retainLoads() {
+        Map<PendingLoads.Key, PendingLoads.Load> loads = new HashMap<>();
+        for (Item item : items) {
+            if (item.load != null) {
+                loads.put(item.getLoadKey(), new PendingLoads.Load(item.load, item.confirming));
+            }
+        }
+        request.getSession().pendingLoads().replaceLoads(loads);
+    }
+
     /** A partition whose state is still loading counts as empty, so that a takeover of one container delays no other. */
     private void waitForRecords(Deadline deadline) {
         Runnable waker = this::endWait;
@@ -183,7 +225,7 @@ final class FetchOperation {
     private boolean mustWait() {
         wakeUp = new CompletableFuture<>();
         items.forEach(this::updateState);
-        return !hasErrors && !request.getDisconnection().isDone() && needsMoreRecords();
+        return !hasErrors && !request.getDisconnection().isDone() && (needsMoreRecords() || awaitsProof());
     }
 
     private void endWait() {
@@ -198,18 +240,24 @@ final class FetchOperation {
                 || (availableBytes == 0 && isLoading());
     }
 
+    /** Returns whether this fetch has started a read that may prove an offset out of range. */
+    private boolean awaitsProof() {
+        return items.stream().anyMatch(item -> item.load != null && item.confirming && !item.inherited);
+    }
+
     private boolean isLoading() {
         return items.stream().anyMatch(item -> item.load != null);
     }
 
     /** Returns false at the deadline. */
     private boolean awaitChange(Deadline deadline) {
-        Duration timeout = Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS))
+        Deadline end = needsMoreRecords() ? deadline : arrival;
+        Duration timeout = Duration.ofNanos(end.timeRemaining(TimeUnit.NANOSECONDS))
                 .plus(isLoading() ? LOAD_TIMEOUT : Duration.ZERO);
         return timeout.isPositive() && context.environment().scheduler().awaitCompletion(wakeUp, timeout);
     }
 
-    /** Only a linearizable read that began after the request proves that an offset is beyond the end. */
+    /** Only a linearizable read that began after a request for it proves that an offset is beyond the end. */
     private void updateState(Item item) {
         long offset = item.query.fetchOffset();
         CompletableFuture<Partition.State> load = item.load != null ? item.load : item.partition.getRecentState();
@@ -221,6 +269,7 @@ final class FetchOperation {
                 && load.state() == Future.State.SUCCESS
                 && offset > load.resultNow().tail().endOffset()) {
             item.confirming = true;
+            item.inherited = false;
             item.load = item.partition.readState();
             updateState(item);
             return;

@@ -8,6 +8,7 @@ import io.epochstore.kafka.group.GroupNames;
 import io.epochstore.kafka.group.GroupRegistry;
 import io.epochstore.kafka.group.MemberContext;
 import io.epochstore.kafka.group.TopicImage;
+import io.epochstore.kafka.group.TopicImageCache;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.runtime.Futures;
@@ -75,12 +76,22 @@ record GroupAccess(BrokerContext context, Request request) {
     /** Lets a group whose coordinator assigns the partitions see the current topics. Blocks. */
     void updateTopics(String groupId) {
         if (await(submitAction(groupId, Group::assignsPartitions))) {
-            TopicImage image = context.topicImages().getImage(List.of());
-            await(submitAction(groupId, group -> {
-                group.updateTopics(image);
-                return image;
-            }));
+            await(submitWithTopics(groupId, List.of(), _ -> CompletableFuture.allOf()));
         }
+    }
+
+    /** Starts {@code operation} once the group sees topics that were read after its load. Blocks until they are read. */
+    <T> CompletableFuture<T> submitWithTopics(
+            String groupId, List<String> topicNames, Function<Group, CompletableFuture<T>> operation) {
+        long loadNanos = await(submitAction(groupId, Group::getLoadNanos));
+        TopicImage image = context.topicImages().getImage(topicNames, loadNanos);
+        return submitOperation(groupId, group -> {
+            if (group.getLoadNanos() != loadNanos) {
+                throw TopicImageCache.newUnreadTopics();
+            }
+            group.updateTopics(image);
+            return operation.apply(group);
+        });
     }
 
     @CanIgnoreReturnValue

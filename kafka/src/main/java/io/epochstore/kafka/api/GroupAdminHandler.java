@@ -86,7 +86,10 @@ record GroupAdminHandler(BrokerContext context, Request request, GroupAccess acc
                                             .getFirst());
                             request.chargeHeap(
                                     (long) ITEM_BYTES * group.members().size());
-                            return group;
+                            return body.includeAuthorizedOperations()
+                                    ? group.setAuthorizedOperations(
+                                            new AuthorizedOperations(request).encodeForGroup(groupId))
+                                    : group;
                         },
                         (groupId, error) -> DescribeGroupsResponse.groupError(groupId, error.error())));
     }
@@ -111,7 +114,10 @@ record GroupAdminHandler(BrokerContext context, Request request, GroupAccess acc
                                     .flatMap(assignment -> assignment.topicPartitions().stream())
                                     .forEach(topic ->
                                             context.checkAccess(request, Permission.DESCRIBE, topic.topicName()));
-                            return group;
+                            return body.includeAuthorizedOperations()
+                                    ? group.setAuthorizedOperations(
+                                            new AuthorizedOperations(request).encodeForGroup(groupId))
+                                    : group;
                         },
                         (groupId, error) -> new ConsumerGroupDescribeResponseData.DescribedGroup()
                                 .setGroupId(groupId)

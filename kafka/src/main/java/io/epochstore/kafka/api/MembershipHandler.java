@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.epochstore.kafka.group.Group;
 import io.epochstore.kafka.group.MemberContext;
 import io.epochstore.kafka.group.SubscriptionPattern;
-import io.epochstore.kafka.group.TopicImage;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.server.security.Permission;
 import java.util.HashSet;
@@ -138,14 +137,11 @@ record MembershipHandler(BrokerContext context, Request request, GroupAccess acc
                     validateHeartbeat(body);
                     List<String> topicNames = requireNonNullElse(body.subscribedTopicNames(), List.of());
                     topicNames.forEach(name -> context.checkAccess(request, Permission.DESCRIBE, name));
-                    // A node that is not the coordinator needs no image.
-                    access.await(access.submitAction(body.groupId(), _ -> true));
-                    TopicImage image = context.topicImages().getImage(topicNames);
-                    return access.withTimeout(access.submitOperation(body.groupId(), access.chargeToCaller(group -> {
-                        group.updateTopics(image);
-                        return group.execute(
-                                Group.Consistency.DURABLE, shard -> shard.consumerGroupHeartbeat(member, body));
-                    })));
+                    return access.withTimeout(access.submitWithTopics(
+                            body.groupId(),
+                            topicNames,
+                            access.chargeToCaller(group -> group.execute(
+                                    Group.Consistency.DURABLE, shard -> shard.consumerGroupHeartbeat(member, body)))));
                 },
                 error -> new ConsumerGroupHeartbeatResponseData()
                         .setErrorCode(error.error().code())

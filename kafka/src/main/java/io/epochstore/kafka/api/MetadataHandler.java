@@ -63,8 +63,16 @@ record MetadataHandler(BrokerContext context) {
                                 .setNodeId(broker.id())
                                 .setHost(broker.host())
                                 .setPort(broker.port())));
+        var operations = new AuthorizedOperations(request);
+        if (body.includeClusterAuthorizedOperations()) {
+            response.setClusterAuthorizedOperations(operations.encodeForCluster());
+        }
         int partitionsSinceYield = 0;
         for (Item item : items) {
+            if (body.includeTopicAuthorizedOperations()) {
+                String name = item.answer().name();
+                item.answer().setTopicAuthorizedOperations(name == null ? 0 : operations.encodeForTopic(name));
+            }
             if (item.topic() != null) {
                 if (partitionsSinceYield >= YIELD_PARTITION_COUNT) {
                     context.environment().scheduler().yieldThread();
@@ -80,8 +88,12 @@ record MetadataHandler(BrokerContext context) {
 
     DescribeClusterResponseData describeCluster(Request request) {
         var response = new DescribeClusterResponseData();
-        if (request.parseBody(DescribeClusterRequestData::new).endpointType() != BROKER_ENDPOINT_TYPE) {
+        DescribeClusterRequestData body = request.parseBody(DescribeClusterRequestData::new);
+        if (body.endpointType() != BROKER_ENDPOINT_TYPE) {
             return response.setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code());
+        }
+        if (body.includeClusterAuthorizedOperations()) {
+            response.setClusterAuthorizedOperations(new AuthorizedOperations(request).encodeForCluster());
         }
         Map<String, ClusterMap.Broker> brokers = context.cluster().listBrokers();
         brokers.values()

@@ -5,24 +5,36 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.kafka.group.Group;
 import io.epochstore.kafka.group.MemberContext;
+import io.epochstore.kafka.group.OffsetCommit;
+import io.epochstore.kafka.partition.PartitionEnds;
+import io.epochstore.kafka.partition.RemotePartitions;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicCache;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.kafka.wire.Session;
+import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.runtime.Parallel;
+import io.epochstore.server.host.RequestException;
 import io.epochstore.server.security.Permission;
 import io.grpc.Deadline;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -35,10 +47,14 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
  * Serves {@code OffsetCommit}. It returns once the offsets are queued, so the commits of a connection overlap.
  *
  * <p>An offset is stored with the id of its topic, and is void for any other topic of that name. A cached id may be outdated, so the
- * catalog is read during the commit, and a commit with an outdated id is not acknowledged.
+ * catalog is read during the commit, and a commit with an outdated id is not acknowledged. The partitions' segments are
+ * read during the commit too: see {@link OffsetCommit}.
  */
 record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess access) {
     private static final Duration MAX_PERIODIC_COMMIT_INTERVAL = Duration.ofMinutes(1);
+
+    /** Bounds how long an unavailable partition delays the acknowledgement of a commit. */
+    private static final Duration LINEAGE_TIMEOUT = Duration.ofSeconds(2);
 
     OffsetCommitHandler(BrokerContext context, Request request) {
         this(context, request, new GroupAccess(context, request));
@@ -93,10 +109,13 @@ record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess a
                     topics.put(topic.name(), topic);
                     query.setTopicId(topic.getId());
                     return false;
-                } catch (RuntimeException failure) {
+                } catch (UnknownTopicOrPartitionException
+                        | InvalidTopicException
+                        | TopicAuthorizationException refusal) {
+                    // Any other failure fails the whole request, whose offsets are stored atomically.
                     errors.put(
                             new TopicPartition(query.name(), partition.partitionIndex()),
-                            access.mapFailure(failure).error());
+                            access.mapFailure(refusal).error());
                     return true;
                 }
             });
@@ -106,19 +125,73 @@ record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess a
             return Optional.of(CompletableFuture.completedFuture(createResponse(body, errors)));
         }
         MemberContext member = access.createMemberContext();
-        Optional<CompletableFuture<OffsetCommitResponseData>> commit = access.await(access.submitAction(
+        var commit = new OffsetCommit();
+        Optional<CompletableFuture<OffsetCommitResponseData>> result = access.await(access.submitAction(
                 body.groupId(),
                 access.chargeToCaller(group -> mayReplace(findStoredIds(group, accepted), topics, replacedIds)
-                        ? Optional.of(startCommit(group, member, accepted))
+                        ? Optional.of(startCommit(commit, group, member, accepted))
                         : Optional.empty())));
-        return commit.map(stored -> access.withTimeout(stored.thenCombine(startVerification(topics), (response, _) -> {
-            response.topics()
-                    .forEach(topic -> topic.partitions()
-                            .forEach(partition -> errors.put(
-                                    new TopicPartition(topic.name(), partition.partitionIndex()),
-                                    Errors.forCode(partition.errorCode()))));
-            return createResponse(body, errors);
-        })));
+        return result.map(stored -> access.withTimeout(stored.thenCombine(
+                CompletableFuture.allOf(
+                        startVerification(topics),
+                        startLineageUpdate(body.groupId(), commit.listUnconfirmedOffsets(), topics)),
+                (response, _) -> {
+                    response.topics()
+                            .forEach(topic -> topic.partitions()
+                                    .forEach(partition -> errors.put(
+                                            new TopicPartition(topic.name(), partition.partitionIndex()),
+                                            Errors.forCode(partition.errorCode()))));
+                    return createResponse(body, errors);
+                })));
+    }
+
+    private CompletableFuture<Void> startLineageUpdate(
+            String groupId, List<OffsetCommit.Unconfirmed> offsets, Map<String, Topic> topics) {
+        if (offsets.isEmpty()) {
+            return CompletableFuture.allOf();
+        }
+        request.chargeHeap(Request.TASK_BYTES);
+        return context.environment()
+                .scheduler()
+                .fork("kafka-lineage-check", () -> readChangedEnds(offsets, topics))
+                .thenCompose(ends -> ends.isEmpty()
+                        ? CompletableFuture.allOf()
+                        : access.submitOperation(groupId, group -> OffsetCommit.storeLineages(group, ends)));
+    }
+
+    /** Returns the ends of the partitions whose segments the offsets do not name. Omits those whose leaders do not answer. */
+    private Map<OffsetCommit.Unconfirmed, PartitionEnds.End> readChangedEnds(
+            List<OffsetCommit.Unconfirmed> offsets, Map<String, Topic> topics) {
+        RemotePartitions partitions = context.remotePartitions();
+        Map<TopicPartition, OffsetCommit.Unconfirmed> offsetsByPartition = new HashMap<>();
+        offsets.forEach(
+                unconfirmed -> offsetsByPartition.put(unconfirmed.offset().partition(), unconfirmed));
+        Map<OffsetCommit.Unconfirmed, SegmentDescription> changedSegments = new ConcurrentHashMap<>();
+        tryLookups(
+                partitions.planQueries(offsetsByPartition.keySet(), name -> requireNonNull(topics.get(name))),
+                (query, deadline) -> partitions.findSegments(query, deadline).forEach((partition, segment) -> {
+                    OffsetCommit.Unconfirmed unconfirmed = requireNonNull(offsetsByPartition.get(partition));
+                    if (!unconfirmed.offset().refersTo(segment)) {
+                        changedSegments.put(unconfirmed, segment);
+                    }
+                }));
+        Map<OffsetCommit.Unconfirmed, PartitionEnds.End> ends = new ConcurrentHashMap<>();
+        tryLookups(
+                changedSegments.entrySet(),
+                (changed, deadline) -> ends.put(changed.getKey(), partitions.readEnd(changed.getValue(), deadline)));
+        return ends;
+    }
+
+    private <T> void tryLookups(Collection<T> items, BiConsumer<T, Deadline> lookUp) {
+        Deadline deadline = BrokerContext.createDeadline(LINEAGE_TIMEOUT);
+        context.mapInParallel(request, BrokerContext.MAX_CONCURRENT_LOOKUPS, items, item -> {
+            try {
+                lookUp.accept(item, deadline);
+            } catch (ApiException | RequestException _) {
+                // The offset keeps the lineage of its predecessor, and the next commit repeats the lookup.
+            }
+            return item;
+        });
     }
 
     private static boolean mayReplace(
@@ -132,10 +205,9 @@ record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess a
     }
 
     private CompletableFuture<OffsetCommitResponseData> startCommit(
-            Group group, MemberContext member, OffsetCommitRequestData body) {
-        Supplier<CompletableFuture<OffsetCommitResponseData>> commit =
-                () -> group.execute(Group.Consistency.DURABLE, shard -> shard.commitOffset(member, body));
-        return isReset(group, body) ? request.startAudited(describeOffsets(body), commit) : commit.get();
+            OffsetCommit commit, Group group, MemberContext member, OffsetCommitRequestData body) {
+        Supplier<CompletableFuture<OffsetCommitResponseData>> store = () -> commit.storeOffsets(group, member, body);
+        return isReset(group, body) ? request.startAudited(describeOffsets(body), store) : store.get();
     }
 
     /**

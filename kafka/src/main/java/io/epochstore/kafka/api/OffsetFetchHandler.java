@@ -5,13 +5,17 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import io.epochstore.kafka.group.CommittedOffset;
-import io.epochstore.kafka.partition.PartitionEnds;
+import io.epochstore.kafka.group.GroupNames;
+import io.epochstore.kafka.partition.RemotePartitions;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicCache;
 import io.epochstore.kafka.wire.Request;
+import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.server.security.Permission;
 import io.grpc.Deadline;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +25,8 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -44,17 +50,29 @@ record OffsetFetchHandler(BrokerContext context, Request request, GroupAccess ac
 
     OffsetFetchResponseData fetchOffsets() {
         OffsetFetchRequestData body = request.parseBody(OffsetFetchRequestData::new);
-        List<OffsetFetchResponseGroup> groups = context.mapInParallel(request, listQueries(body), query -> {
+        List<OffsetFetchRequestGroup> queries = listQueries(body);
+        int lookupCount =
+                queries.size() == 1 ? BrokerContext.MAX_CONCURRENT_LOOKUPS : BrokerContext.MAX_CONCURRENT_ITEMS;
+        List<OffsetFetchResponseGroup> groups = context.mapInParallel(request, queries, query -> {
             try {
-                return fetchGroup(query);
+                return fetchGroup(query, lookupCount);
             } catch (RuntimeException failure) {
                 return OffsetFetchResponse.groupError(
-                        query, access.mapFailure(failure).error(), request.getVersion());
+                        query, mapFailure(query.groupId(), failure), request.getVersion());
             }
         });
         return new OffsetFetchResponse.Builder(groups)
                 .build(request.getVersion())
                 .data();
+    }
+
+    /** librdkafka does not repeat this request after the other errors of a coordinator, and its consumer then never starts. */
+    private Errors mapFailure(String groupId, RuntimeException failure) {
+        Errors error = access.mapFailure(failure).error();
+        boolean isTemporary = error.exception() instanceof RetriableException;
+        return isTemporary && !context.cluster().isAssignedToPeer(GroupNames.getSegmentName(groupId))
+                ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+                : error;
     }
 
     private List<OffsetFetchRequestGroup> listQueries(OffsetFetchRequestData body) {
@@ -74,7 +92,7 @@ record OffsetFetchHandler(BrokerContext context, Request request, GroupAccess ac
     }
 
     /** The offsets are read before their topics, so an offset with another topic's id is that of a deleted one. */
-    private OffsetFetchResponseGroup fetchGroup(OffsetFetchRequestGroup query) {
+    private OffsetFetchResponseGroup fetchGroup(OffsetFetchRequestGroup query, int lookupCount) {
         access.checkAccess(Permission.DESCRIBE, query.groupId());
         Set<TopicPartition> partitions = new LinkedHashSet<>();
         requireNonNullElse(query.topics(), List.<OffsetFetchRequestTopics>of())
@@ -97,9 +115,12 @@ record OffsetFetchHandler(BrokerContext context, Request request, GroupAccess ac
                                 .toList();
             });
         }));
-        Map<TopicPartition, OffsetFetchResponsePartitions> answers = resolveOffsets(stored.stream()
-                .filter(offset -> access.isVisibleTopic(offset.partition().topic()))
-                .toList());
+        Map<TopicPartition, OffsetFetchResponsePartitions> answers = resolveOffsets(
+                stored.stream()
+                        .filter(offset ->
+                                access.isVisibleTopic(offset.partition().topic()))
+                        .toList(),
+                lookupCount);
         Map<String, OffsetFetchResponseTopics> topics = new LinkedHashMap<>();
         for (TopicPartition partition : query.topics() == null ? answers.keySet() : partitions) {
             topics.computeIfAbsent(partition.topic(), name -> new OffsetFetchResponseTopics().setName(name))
@@ -109,7 +130,8 @@ record OffsetFetchHandler(BrokerContext context, Request request, GroupAccess ac
         return new OffsetFetchResponseGroup().setGroupId(query.groupId()).setTopics(List.copyOf(topics.values()));
     }
 
-    private Map<TopicPartition, OffsetFetchResponsePartitions> resolveOffsets(List<CommittedOffset> offsets) {
+    private Map<TopicPartition, OffsetFetchResponsePartitions> resolveOffsets(
+            List<CommittedOffset> offsets, int lookupCount) {
         Deadline deadline = BrokerContext.createDeadline(TopicCache.LOOKUP_TIMEOUT);
         Map<String, Topic> topics = context
                 .mapInParallel(
@@ -122,35 +144,55 @@ record OffsetFetchHandler(BrokerContext context, Request request, GroupAccess ac
                 .stream()
                 .flatMap(Optional::stream)
                 .collect(Collectors.toMap(Topic::name, topic -> topic));
-        Function<CommittedOffset, Topic> getTopic =
-                offset -> requireNonNull(topics.get(offset.partition().topic()));
+        Function<String, Topic> getTopic = name -> requireNonNull(topics.get(name));
         List<CommittedOffset> current = offsets.stream()
-                .filter(offset ->
-                        topics.containsKey(offset.partition().topic()) && offset.belongsTo(getTopic.apply(offset)))
+                .filter(offset -> topics.containsKey(offset.partition().topic())
+                        && offset.belongsTo(getTopic.apply(offset.partition().topic())))
                 .toList();
-        Map<TopicPartition, PartitionEnds.End> ends = ImmutableMap.copyOf(context.mapInParallel(
-                request,
-                BrokerContext.MAX_CONCURRENT_LOOKUPS,
-                current.stream()
-                        .filter(offset -> offset.precedesRestore(getTopic.apply(offset)))
-                        .toList(),
-                offset -> Map.entry(
-                        offset.partition(),
-                        context.partitionEnds()
-                                .readEnd(
-                                        getTopic.apply(offset),
-                                        offset.partition().partition(),
-                                        deadline))));
+        Map<TopicPartition, Long> resumeOffsets = readResumeOffsets(current, getTopic, lookupCount);
         Map<TopicPartition, OffsetFetchResponsePartitions> answers = new LinkedHashMap<>();
         current.forEach(offset -> answers.put(
                 offset.partition(),
                 new OffsetFetchResponsePartitions()
                         .setPartitionIndex(offset.partition().partition())
-                        .setCommittedOffset(offset.getResumeOffset(
-                                getTopic.apply(offset), () -> requireNonNull(ends.get(offset.partition()))))
+                        .setCommittedOffset(resumeOffsets.getOrDefault(offset.partition(), offset.offset()))
                         .setCommittedLeaderEpoch(offset.leaderEpoch())
                         .setMetadata(offset.metadata())));
         return answers;
+    }
+
+    /** Returns those of the partitions that may have diverged. A repair changes only a partition's segment, so each is looked up. */
+    private Map<TopicPartition, Long> readResumeOffsets(
+            List<CommittedOffset> offsets, Function<String, Topic> getTopic, int lookupCount) {
+        RemotePartitions partitions = context.remotePartitions();
+        Deadline deadline = BrokerContext.createDeadline(TopicCache.LOOKUP_TIMEOUT);
+        Map<TopicPartition, SegmentDescription> segments = new HashMap<>();
+        context.mapInParallel(
+                        request,
+                        lookupCount,
+                        partitions.planQueries(Lists.transform(offsets, CommittedOffset::partition), getTopic),
+                        query -> partitions.findSegments(query, deadline))
+                .forEach(segments::putAll);
+        List<CommittedOffset> uncertain = offsets.stream()
+                .filter(offset -> {
+                    Topic topic = getTopic.apply(offset.partition().topic());
+                    SegmentDescription segment = segments.get(offset.partition());
+                    if (segment == null && offset.precedesRestore(topic) && offset.offset() > 0) {
+                        throw new CoordinatorNotAvailableException(
+                                "the restored partition " + offset.partition() + " has no segment yet");
+                    }
+                    return segment != null && offset.mayDiverge(topic, segment);
+                })
+                .toList();
+        return ImmutableMap.copyOf(context.mapInParallel(
+                request,
+                lookupCount,
+                uncertain,
+                offset -> Map.entry(
+                        offset.partition(),
+                        offset.getResumeOffset(
+                                getTopic.apply(offset.partition().topic()),
+                                partitions.readEnd(requireNonNull(segments.get(offset.partition())), deadline)))));
     }
 
     private OffsetFetchResponsePartitions createAbsentOffset(TopicPartition partition) {

@@ -44,6 +44,16 @@ final class Decompressor implements AutoCloseable {
 
     private static final int SNAPPY_FRAMING_HEADER_BYTES = 16;
 
+    private static final String SNAPPY_DIRECTORY_PROPERTY = "org.xerial.snappy.tempdir";
+
+    static {
+        // A node starts only if it can execute the zstd library, so that library's directory permits execution.
+        String directory = System.getProperty("ZstdTempFolder");
+        if (directory != null && System.getProperty(SNAPPY_DIRECTORY_PROPERTY) == null) {
+            System.setProperty(SNAPPY_DIRECTORY_PROPERTY, directory);
+        }
+    }
+
     private final BatchView batch;
     private final ChargedMemory memory;
     private @Nullable InputStream input;

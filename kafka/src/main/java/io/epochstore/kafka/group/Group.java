@@ -86,6 +86,7 @@ public final class Group {
     private final GroupLog log;
     private final GroupTimer timer;
     private final GroupCoordinatorShard shard;
+    private final long loadNanos;
 
     /** The results that an unloading fails. */
     private final Set<CompletableFuture<?>> pendingResults = new LinkedHashSet<>();
@@ -107,6 +108,7 @@ public final class Group {
         this.container = container;
         this.log = log;
         this.registry = registry;
+        this.loadNanos = registry.getEnvironment().clock().nanoTime();
         this.timer = new GroupTimer(registry.getExecutor(), this::executeTimeout);
         this.shard = ShardFactory.createShard(
                 registry.getEnvironment(),
@@ -208,6 +210,10 @@ public final class Group {
         if (!hasTopics) {
             installTopics(TopicImage.UNKNOWN.computeDeltaTo(latest), latest);
         }
+    }
+
+    public long getLoadNanos() {
+        return loadNanos;
     }
 
     boolean hasTopics() {

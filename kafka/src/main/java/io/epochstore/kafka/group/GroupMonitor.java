@@ -14,6 +14,7 @@ import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,15 @@ public final class GroupMonitor implements AutoCloseable {
     // Confined to the monitor's task.
     private final Set<Container> listedContainers = new HashSet<>();
 
+    /** The results of the latest round. A start changes only with a truncation, and reading it can cost a request to the store. */
+    private Map<StartPosition, Long> startOffsets = Map.of();
+
+    private record StartPosition(long segmentId, long position) {
+        static StartPosition ofEnd(PartitionEnds.End end) {
+            return new StartPosition(end.segment().getSegmentId(), end.segment().getStartOffset());
+        }
+    }
+
     /**
      * What the monitor reads of the cluster.
      *
@@ -77,7 +87,8 @@ public final class GroupMonitor implements AutoCloseable {
         this.environment = groups.getEnvironment();
         this.lagGauge = MultiGauge.builder("epochstore.kafka.group.lag")
                 .baseUnit("records")
-                .description("Records of a topic after the committed offsets of a group that this node coordinates")
+                .description(
+                        "Retained records of a topic after the committed offsets of a group that this node coordinates")
                 .register(registry);
         Gauge.builder("epochstore.kafka.groups.heap", groups, GroupRegistry::getUsedBytes)
                 .baseUnit("bytes")
@@ -153,6 +164,8 @@ public final class GroupMonitor implements AutoCloseable {
                                 requireNonNull(topics.get(partition.topic())),
                                 partition.partition(),
                                 createDeadline())));
+        updateStartOffsets(ends.values());
+        ends.values().removeIf(end -> !startOffsets.containsKey(StartPosition.ofEnd(end)));
         List<MultiGauge.Row<?>> rows = new ArrayList<>();
         for (GroupOffsets entry : loaded) {
             entry.offsets().stream()
@@ -188,8 +201,20 @@ public final class GroupMonitor implements AutoCloseable {
         return group.executeQuery(_ -> new GroupOffsets(group, group.listOffsets()));
     }
 
-    private static long computeLag(CommittedOffset offset, Topic topic, PartitionEnds.End end) {
-        return Math.max(0, end.endOffset() - Math.max(0, offset.getResumeOffset(topic, () -> end)));
+    private void updateStartOffsets(Collection<PartitionEnds.End> ends) {
+        Map<StartPosition, PartitionEnds.End> endsByStart =
+                ends.stream().collect(Collectors.toMap(StartPosition::ofEnd, end -> end, (first, _) -> first));
+        Map<StartPosition, Long> previous = startOffsets;
+        startOffsets = lookUpAll(
+                List.copyOf(endsByStart.keySet()),
+                start -> Optional.ofNullable(previous.get(start))
+                        .or(() -> Optional.of(cluster.partitionEnds()
+                                .readStartOffset(requireNonNull(endsByStart.get(start)), createDeadline()))));
+    }
+
+    private long computeLag(CommittedOffset offset, Topic topic, PartitionEnds.End end) {
+        long startOffset = requireNonNull(startOffsets.get(StartPosition.ofEnd(end)));
+        return Math.max(0, end.endOffset() - Math.max(startOffset, offset.getResumeOffset(topic, end)));
     }
 
     private void removeObsoleteOffsets(Group group, Topic entry, List<CommittedOffset> offsets) {

@@ -37,22 +37,40 @@ public final class TopicImageCache {
         this.environment = environment;
     }
 
-    /** Returns a recent image, or an older one while the catalog is unavailable. Waits for a newer one if it lacks any of {@code topicNames}. */
-    public TopicImage getImage(Collection<String> topicNames) {
-        environment.scheduler().awaitCompletion(startRefresh(topicNames), WAIT_TIMEOUT);
-        synchronized (this) {
-            if (image == null) {
-                // The Java client's poll throws for COORDINATOR_LOAD_IN_PROGRESS in a response to SyncGroup.
-                throw new CoordinatorNotAvailableException("the topics have not been read yet");
+    /**
+     * Returns a recent image, or an older one while the catalog is unavailable. Waits for a newer one if it lacks any of {@code topicNames}.
+     *
+     * @param loadNanos when the group was loaded. An earlier image may lack partitions that its former coordinator has assigned
+     */
+    public TopicImage getImage(Collection<String> topicNames, long loadNanos) {
+        long endNanos = environment.clock().nanoTime() + WAIT_TIMEOUT.toNanos();
+        // The first wait may be for a read that began before the load.
+        for (int attempt = 0; attempt < 2; attempt++) {
+            environment
+                    .scheduler()
+                    .awaitCompletion(
+                            startRefresh(topicNames, loadNanos),
+                            Duration.ofNanos(
+                                    Math.max(0, endNanos - environment.clock().nanoTime())));
+            synchronized (this) {
+                if (image != null && readNanos - loadNanos >= 0) {
+                    return image;
+                }
             }
-            return image;
         }
+        throw newUnreadTopics();
+    }
+
+    /** The Java client's poll throws for {@code COORDINATOR_LOAD_IN_PROGRESS} in a response to {@code SyncGroup}. */
+    public static CoordinatorNotAvailableException newUnreadTopics() {
+        return new CoordinatorNotAvailableException("the topics have not been read since the group was loaded");
     }
 
     /** Returns what the caller must wait for. */
-    private synchronized CompletableFuture<Void> startRefresh(Collection<String> topicNames) {
+    private synchronized CompletableFuture<Void> startRefresh(Collection<String> topicNames, long loadNanos) {
         long startNanos = environment.clock().nanoTime();
         boolean isUsable = image != null
+                && readNanos - loadNanos >= 0
                 && startNanos - readNanos < MAX_AGE_NANOS
                 && image.topicNames().containsAll(topicNames);
         if (refresh.isDone() && (!isUsable || startNanos - readNanos > REFRESH_INTERVAL_NANOS)) {

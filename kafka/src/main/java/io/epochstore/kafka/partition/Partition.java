@@ -267,7 +267,7 @@ public final class Partition {
         return loads;
     }
 
-    String getSegmentName() {
+    public String getSegmentName() {
         return segmentName;
     }
 

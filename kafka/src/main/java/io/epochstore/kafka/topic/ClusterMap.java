@@ -2,7 +2,6 @@ package io.epochstore.kafka.topic;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import io.epochstore.protocol.Routing;
@@ -21,12 +20,25 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The live nodes as Kafka brokers, and the leaders of partitions, as this node knows them. Thread-safe. */
-public record ClusterMap(HostContext context) {
+public final class ClusterMap {
     /** Python's client crashes in {@code describe_cluster} with larger ids, whose first byte follows the cluster id in a response. */
     private static final int BROKER_ID_MASK = 0xFF_FFFF;
 
     /** A node, under an id that is a hash of its name and therefore survives restarts. */
     public record Broker(int id, String host, int port) {}
+
+    private final HostContext context;
+
+    /** The latest answer of a peer during this node's current loss of ZooKeeper. */
+    private volatile Optional<Assignment> peerAssignment = Optional.empty();
+
+    public ClusterMap(HostContext context) {
+        this.context = context;
+    }
+
+    public HostContext context() {
+        return context;
+    }
 
     /** Returns the live nodes by their names, or this node until it knows any: librdkafka does not ask again after an empty list. */
     public Map<String, Broker> listBrokers() {
@@ -68,8 +80,15 @@ public record ClusterMap(HostContext context) {
         return findOwner(getContainerId(segmentName));
     }
 
+    /** Returns whether the segment's container is assigned to another live node. */
+    public boolean isAssignedToPeer(String segmentName) {
+        return findOwner(segmentName)
+                .filter(owner -> !owner.getNodeId().equals(context.self().getNodeId()))
+                .isPresent();
+    }
+
     Optional<Member> findOwner(int containerId) {
-        Assignment assignment = context.coordinator().getView().assignment();
+        Assignment assignment = getLatestAssignment();
         long owner = assignment.getContainers(containerId).getOwner();
         return assignment.getMembersList().stream()
                 .filter(entry -> entry.getLive() && entry.getMember().getIncarnation() == owner)
@@ -77,7 +96,7 @@ public record ClusterMap(HostContext context) {
                 .findFirst();
     }
 
-    int getContainerId(String segmentName) {
+    public int getContainerId(String segmentName) {
         return Routing.getContainerOfName(segmentName, getContainerCount());
     }
 
@@ -94,7 +113,21 @@ public record ClusterMap(HostContext context) {
                 .toList();
     }
 
-    private List<Member> listLiveMembers() {
-        return Lists.transform(context.coordinator().getView().getLiveMembers(), MemberEntry::getMember);
+    void setPeerAssignment(Optional<Assignment> assignment) {
+        peerAssignment = assignment;
+    }
+
+    List<Member> listLiveMembers() {
+        return getLatestAssignment().getMembersList().stream()
+                .filter(MemberEntry::getLive)
+                .map(MemberEntry::getMember)
+                .toList();
+    }
+
+    private Assignment getLatestAssignment() {
+        Assignment local = context.coordinator().getView().assignment();
+        return peerAssignment
+                .filter(peer -> peer.getWriteCount() > local.getWriteCount())
+                .orElse(local);
     }
 }

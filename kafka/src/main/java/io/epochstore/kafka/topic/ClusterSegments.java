@@ -6,6 +6,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.protocol.CallHeaders;
@@ -23,6 +24,8 @@ import io.epochstore.protocol.v1.ListRulesResponse;
 import io.epochstore.protocol.v1.ListSegmentsRequest;
 import io.epochstore.protocol.v1.ListSegmentsResponse;
 import io.epochstore.protocol.v1.ProtectionServiceGrpc;
+import io.epochstore.protocol.v1.ReadRequest;
+import io.epochstore.protocol.v1.ReadResponse;
 import io.epochstore.protocol.v1.RetentionLimits;
 import io.epochstore.protocol.v1.RuleDescription;
 import io.epochstore.protocol.v1.ScanAttributesRequest;
@@ -32,7 +35,10 @@ import io.epochstore.protocol.v1.SegmentResponse;
 import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.SetRetentionRequest;
 import io.epochstore.protocol.v1.UpdateAttributesRequest;
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.GetAssignmentRequest;
 import io.epochstore.protocol.v1.peer.Member;
+import io.epochstore.protocol.v1.peer.PeerServiceGrpc;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.host.RequestException;
@@ -40,6 +46,7 @@ import io.epochstore.server.rpc.PeerChannelFactory;
 import io.epochstore.server.security.Delegation;
 import io.grpc.CallOptions;
 import io.grpc.ClientInterceptor;
+import io.grpc.ConnectivityState;
 import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -60,6 +67,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -229,28 +237,53 @@ public final class ClusterSegments implements NodeSegmentAccess, AutoCloseable {
     }
 
     private Optional<String> findWrittenPartition(int containerId, Deadline deadline) {
-        ListSegmentsRequest.Builder request = ListSegmentsRequest.newBuilder()
-                .setContainerId(containerId)
-                .setNamePrefix(KafkaSegments.PARTITION_PREFIX)
-                .setPageSize(LISTING_PAGE_SIZE);
-        while (true) {
+        return listSegments(containerId, KafkaSegments.PARTITION_PREFIX, deadline)
+                .filter(segment -> segment.getLength() > 0)
+                .map(SegmentDescription::getName)
+                .filter(KafkaSegments::isPartition)
+                .findFirst();
+    }
+
+    /** Returns the segments of one container whose names start with {@code prefix}. The stream requests each page when it is needed. */
+    public Stream<SegmentDescription> listSegments(int containerId, String prefix, Deadline deadline) {
+        Function<String, ListSegmentsResponse> listAfter = name -> {
             ListSegmentsResponse page = callContainer(
                     containerId,
                     SegmentServiceGrpc.getListSegmentsMethod(),
-                    request.build(),
+                    ListSegmentsRequest.newBuilder()
+                            .setContainerId(containerId)
+                            .setNamePrefix(prefix)
+                            .setStartAfterName(name)
+                            .setPageSize(LISTING_PAGE_SIZE)
+                            .build(),
                     ListSegmentsResponse::getError,
                     deadline);
             checkResult(page.getError());
-            Optional<String> found = page.getSegmentsList().stream()
-                    .filter(segment -> segment.getLength() > 0)
-                    .map(SegmentDescription::getName)
-                    .filter(KafkaSegments::isPartition)
-                    .findFirst();
-            if (found.isPresent() || !page.getHasMore()) {
-                return found;
-            }
-            request.setStartAfterName(page.getSegmentsList().getLast().getName());
-        }
+            return page;
+        };
+        return Stream.iterate(
+                        Optional.of(listAfter.apply("")),
+                        Optional::isPresent,
+                        previous -> previous.filter(ListSegmentsResponse::getHasMore)
+                                .map(page -> listAfter.apply(
+                                        page.getSegmentsList().getLast().getName())))
+                .flatMap(page -> page.orElseThrow().getSegmentsList().stream());
+    }
+
+    /** Returns the bytes of the first response of a read. */
+    public ByteString readBytes(SegmentDescription segment, long offset, int maxLength, Deadline deadline) {
+        ReadResponse response = callOwner(
+                segment.getName(),
+                SegmentServiceGrpc.getReadMethod(),
+                ReadRequest.newBuilder()
+                        .setSegmentId(segment.getSegmentId())
+                        .setOffset(offset)
+                        .setMaxLength(maxLength)
+                        .build(),
+                ReadResponse::getError,
+                deadline);
+        checkResult(response.getError());
+        return response.getData();
     }
 
     @Override
@@ -298,6 +331,27 @@ public final class ClusterSegments implements NodeSegmentAccess, AutoCloseable {
         SegmentResponse response = callOwner(
                 name, SegmentServiceGrpc.getUpdateAttributesMethod(), request, SegmentResponse::getError, deadline);
         return checkResult(response.getError(), ErrorReason.ATTRIBUTE_MISMATCH);
+    }
+
+    /** Returns empty unless {@code peer} answers the first attempt, and can reach ZooKeeper. */
+    Optional<Assignment> findAssignment(Member peer) {
+        ManagedChannel channel = channels.getUnchecked(peer.getPeerAddress());
+        var result = new CompletableFuture<Assignment>();
+        ClientCalls.asyncUnaryCall(
+                nodeCredentials.interceptCall(
+                        PeerServiceGrpc.getGetAssignmentMethod(),
+                        CallOptions.DEFAULT.withDeadlineAfter(FIRST_ATTEMPT_TIMEOUT),
+                        channel),
+                GetAssignmentRequest.getDefaultInstance(),
+                new ResultObserver<>(result));
+        try {
+            return Optional.of(scheduler.await(result));
+        } catch (StatusRuntimeException _) {
+            if (channel.getState(/* requestConnection= */ false) == ConnectivityState.TRANSIENT_FAILURE) {
+                channels.asMap().remove(peer.getPeerAddress(), channel);
+            }
+            return Optional.empty();
+        }
     }
 
     @Override

@@ -12,7 +12,7 @@ import java.util.List;
  * @param topicName cut to {@link KafkaSegments#MAX_TOPIC_NAME_LENGTH}
  */
 public record SegmentPrefix(String topicName, long serial) {
-    static SegmentPrefix ofTopic(Topic topic) {
+    public static SegmentPrefix ofTopic(Topic topic) {
         return new SegmentPrefix(
                 Ascii.truncate(topic.name(), KafkaSegments.MAX_TOPIC_NAME_LENGTH, KafkaSegments.TRUNCATION_INDICATOR),
                 topic.serial());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochstore.kafka.batch.ChargedMemory;
+import io.epochstore.kafka.partition.PendingLoads;
 import io.epochstore.kafka.partition.ProduceWindow;
 import io.epochstore.kafka.partition.ProducerRetries;
 import io.epochstore.kafka.partition.ReadAhead;
@@ -272,6 +273,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 waitingHeap,
                 new ReadAhead(deliveries, memory.getTenant(), services.environment()),
                 new ProducerRetries(waitingHeap),
+                new PendingLoads(waitingHeap),
                 new ProduceWindow(),
                 services.appends().credits().openAccount(memory.getTenant()),
                 connection.openAuditLog(caller),

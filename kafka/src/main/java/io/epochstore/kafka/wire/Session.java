@@ -1,6 +1,7 @@
 package io.epochstore.kafka.wire;
 
 import io.epochstore.kafka.batch.ChargedMemory;
+import io.epochstore.kafka.partition.PendingLoads;
 import io.epochstore.kafka.partition.ProduceWindow;
 import io.epochstore.kafka.partition.ProducerRetries;
 import io.epochstore.kafka.partition.ReadAhead;
@@ -35,6 +36,7 @@ public record Session(
         EvictingBudget.Account waitingHeap,
         ReadAhead readAhead,
         ProducerRetries producerRetries,
+        PendingLoads pendingLoads,
         ProduceWindow produceWindow,
         AppendCredits.Account appendAccount,
         AuditLog auditLog,

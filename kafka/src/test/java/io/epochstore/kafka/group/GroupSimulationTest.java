@@ -6,6 +6,7 @@ import static io.epochstore.kafka.group.SimulatedCoordinators.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.kafka.group.SimulatedCoordinators.Node;
@@ -13,12 +14,15 @@ import io.epochstore.kafka.partition.PartitionEnds;
 import io.epochstore.kafka.partition.PartitionOrigin;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicConfig;
+import io.epochstore.protocol.v1.ForkDescription;
+import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.simulator.RandomChoices;
 import io.epochstore.simulator.SeedRunner;
 import io.epochstore.simulator.Simulation;
 import io.epochstore.simulator.StoreFault;
+import io.grpc.Deadline;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +37,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
@@ -242,9 +247,7 @@ class GroupSimulationTest {
             var topic = new AtomicReference<>(Optional.of(TOPIC));
             var metrics = new SimpleMeterRegistry();
             var reader = new GroupMonitor.ClusterReader(
-                    () -> List.of(node.container()),
-                    (_, _) -> topic.get(),
-                    (_, _, _) -> new PartitionEnds.End(100, List.of()));
+                    () -> List.of(node.container()), (_, _) -> topic.get(), new FixedEnds(0, 100));
             try (var monitor = new GroupMonitor(node.groups(), reader, metrics)) {
                 monitor.start();
                 scheduler.sleep(Duration.ofHours(1));
@@ -279,12 +282,112 @@ class GroupSimulationTest {
     void groupResumesWhereRestoredRecordsEnd(
             long offset, long catalogId, long timeMillis, @Nullable Long firstOffset, long expected) {
         var committed = new CommittedOffset(
-                new TopicPartition(TOPIC.name(), 0), new Uuid(TOPIC.serial(), catalogId), offset, -1, "", timeMillis);
+                new TopicPartition(TOPIC.name(), 0),
+                new Uuid(TOPIC.serial(), catalogId),
+                offset,
+                -1,
+                "",
+                timeMillis,
+                Optional.empty());
         var end = new PartitionEnds.End(
+                SegmentDescription.getDefaultInstance(),
                 100,
                 Optional.ofNullable(firstOffset).map(first -> new PartitionOrigin(9, first, 2000)).stream()
                         .toList());
-        assertThat(committed.getResumeOffset(TOPIC, () -> end)).isEqualTo(expected);
+        assertThat(committed.getResumeOffset(TOPIC, end)).isEqualTo(expected);
+    }
+
+    @Test
+    void lagExcludesRemovedRecords() {
+        runScenario(1, (cluster, environment) -> {
+            Node node = cluster.takeOver();
+            node.commitOffset(GROUP, 3, 40);
+            var metrics = new SimpleMeterRegistry();
+            var reader = new GroupMonitor.ClusterReader(
+                    () -> List.of(node.container()), (_, _) -> Optional.of(TOPIC), new FixedEnds(90, 100));
+            try (var monitor = new GroupMonitor(node.groups(), reader, metrics)) {
+                monitor.start();
+                environment.scheduler().sleep(Duration.ofMinutes(1));
+                assertThat(metrics.get("epochstore.kafka.group.lag").gauge().value())
+                        .isEqualTo(30);
+            }
+        });
+    }
+
+    /** The topic keeps its id in a repair, and the clock of the first append after it is far behind. */
+    @Test
+    void storedLineageLowersAnOffsetAfterARepair() {
+        runScenario(1, (cluster, environment) -> {
+            var first = new PartitionOrigin(7, 0, 0);
+            PartitionEnds.End before = createEnd(7, 100, first);
+            PartitionEnds.End repaired = createEnd(8, 50, first);
+            PartitionEnds.End extended = createEnd(8, 150, new PartitionOrigin(8, 50, 0), first);
+            commitWithLineage(cluster.takeOver(), environment, 100, before);
+            Node node = cluster.takeOver();
+            assertThat(Stream.of(before, repaired, extended))
+                    .map(end -> readFirstOffset(node, environment).getResumeOffset(TOPIC, end))
+                    .containsExactly(100L, 50L, 50L);
+
+            commitWithLineage(node, environment, 100, repaired);
+            assertThat(readFirstOffset(node, environment).getResumeOffset(TOPIC, extended))
+                    .as("offset that a consumer has repeated since before the repair")
+                    .isEqualTo(50);
+            commitWithLineage(node, environment, 100, extended);
+            assertThat(readFirstOffset(cluster.takeOver(), environment).getResumeOffset(TOPIC, extended))
+                    .isEqualTo(100);
+        });
+    }
+
+    @Test
+    void offsetWithoutLineageIsLoweredAfterARepair() {
+        var committed = new CommittedOffset(
+                new TopicPartition(TOPIC.name(), 0), TOPIC.getId(), 100, -1, "", 1000, Optional.empty());
+        SegmentDescription.Builder segment = SegmentDescription.newBuilder();
+        var suspended = new PartitionEnds.End(segment.setSuspended(true).build(), 50, List.of());
+        var reopened = new PartitionEnds.End(
+                segment.clear().setFork(ForkDescription.getDefaultInstance()).build(),
+                150,
+                List.of(new PartitionOrigin(8, 50, 2000), new PartitionOrigin(7, 0, 500)));
+        assertThat(committed.getResumeOffset(TOPIC, suspended)).isEqualTo(50);
+        assertThat(committed.getResumeOffset(TOPIC, reopened)).isEqualTo(50);
+    }
+
+    private static PartitionEnds.End createEnd(long segmentId, long endOffset, PartitionOrigin... origins) {
+        return new PartitionEnds.End(
+                SegmentDescription.newBuilder().setSegmentId(segmentId).build(), endOffset, List.of(origins));
+    }
+
+    private static void commitWithLineage(Node node, Environment environment, long offset, PartitionEnds.End end) {
+        environment.scheduler().sleep(Duration.ofSeconds(1));
+        var commit = new OffsetCommit();
+        environment.scheduler().await(node.startCommit(commit, GROUP, 1, offset));
+        environment
+                .scheduler()
+                .await(node.groups()
+                        .submitOperation(
+                                GROUP,
+                                PRINCIPAL,
+                                group -> OffsetCommit.storeLineages(
+                                        group, Maps.toMap(commit.listUnconfirmedOffsets(), _ -> end))));
+    }
+
+    private static CommittedOffset readFirstOffset(Node node, Environment environment) {
+        return environment
+                .scheduler()
+                .await(node.groups().submitAction(GROUP, PRINCIPAL, Group::listOffsets))
+                .getFirst();
+    }
+
+    private record FixedEnds(long startOffset, long endOffset) implements PartitionEnds {
+        @Override
+        public End readEnd(Topic topic, int partitionIndex, Deadline deadline) {
+            return new End(SegmentDescription.getDefaultInstance(), endOffset, List.of());
+        }
+
+        @Override
+        public long readStartOffset(End end, Deadline deadline) {
+            return startOffset;
+        }
     }
 
     private static void runScenario(long seed, BiConsumer<SimulatedCoordinators, Environment> scenario) {

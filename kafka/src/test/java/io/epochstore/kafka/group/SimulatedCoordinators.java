@@ -56,6 +56,10 @@ final class SimulatedCoordinators {
     record Node(Container container, GroupRegistry groups, Scheduler scheduler) {
         /** Commits {@code offset} in the first {@code partitionCount} partitions, without being a member. */
         CompletableFuture<?> startCommit(String groupId, int partitionCount, long offset) {
+            return startCommit(new OffsetCommit(), groupId, partitionCount, offset);
+        }
+
+        CompletableFuture<?> startCommit(OffsetCommit commit, String groupId, int partitionCount, long offset) {
             OffsetCommitRequestData request = new OffsetCommitRequestData()
                     .setGroupId(groupId)
                     .setTopics(List.of(new OffsetCommitRequestTopic()
@@ -66,10 +70,7 @@ final class SimulatedCoordinators {
                                             .setPartitionIndex(index)
                                             .setCommittedOffset(offset))
                                     .toList())));
-            return groups.submitOperation(
-                    groupId,
-                    PRINCIPAL,
-                    group -> group.execute(Group.Consistency.DURABLE, shard -> shard.commitOffset(MEMBER, request)));
+            return groups.submitOperation(groupId, PRINCIPAL, group -> commit.storeOffsets(group, MEMBER, request));
         }
 
         void commitOffset(String groupId, int partitionCount, long offset) {

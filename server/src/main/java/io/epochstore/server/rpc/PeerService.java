@@ -4,10 +4,12 @@ import static io.epochstore.server.rpc.call.Calls.completeCall;
 
 import io.epochstore.protocol.v1.GetNodeStatusRequest;
 import io.epochstore.protocol.v1.NodeReport;
+import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.AwaitTruncationsRequest;
 import io.epochstore.protocol.v1.peer.AwaitTruncationsResponse;
 import io.epochstore.protocol.v1.peer.EchoPayload;
 import io.epochstore.protocol.v1.peer.EpochPosition;
+import io.epochstore.protocol.v1.peer.GetAssignmentRequest;
 import io.epochstore.protocol.v1.peer.GetPositionRequest;
 import io.epochstore.protocol.v1.peer.HandOffRequest;
 import io.epochstore.protocol.v1.peer.HandOffResponse;
@@ -95,6 +97,17 @@ public final class PeerService extends PeerServiceGrpc.PeerServiceImplBase {
     @Override
     public void getNodeStatus(GetNodeStatusRequest request, StreamObserver<NodeReport> responses) {
         completeCall(responses, admin.createStatusPageReport());
+    }
+
+    @Override
+    public void getAssignment(GetAssignmentRequest request, StreamObserver<Assignment> responses) {
+        if (coordinator.isStale()) {
+            responses.onError(Status.UNAVAILABLE
+                    .withDescription("ZooKeeper is unreachable")
+                    .asRuntimeException());
+        } else {
+            completeCall(responses, coordinator.getView().assignment());
+        }
     }
 
     @Override

@@ -1,0 +1,94 @@
+package io.epochstore.kafka.group;
+
+import io.epochstore.kafka.partition.PartitionEnds;
+import io.epochstore.kafka.partition.PartitionLineage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.apache.kafka.server.common.ApiMessageAndVersion;
+
+/**
+ * One commit of offsets. It stores each with the lineage of its predecessor, so that it need not wait for the partitions' leaders, and
+ * then corrects those lineages that their answers disprove. An outdated lineage can make a group repeat records, but skips none.
+ *
+ * <p>Its methods run on the executor of the groups. The list of unconfirmed offsets does not change after {@link #storeOffsets}.
+ */
+public final class OffsetCommit {
+    /** Only the first commit of a partition in each interval confirms the lineage, so frequent commits cause no further lookups. */
+    private static final long CONFIRMATION_INTERVAL_MILLIS = 1000;
+
+    /** The first version of the record that has tagged fields. */
+    private static final short VALUE_VERSION = 4;
+
+    private final List<Unconfirmed> unconfirmedOffsets = new ArrayList<>();
+
+    /**
+     * A stored offset whose lineage the caller must compare with its partition.
+     *
+     * @param isRepeated whether its predecessor had the same offset
+     */
+    public record Unconfirmed(CommittedOffset offset, boolean isRepeated) {}
+
+    public CompletableFuture<OffsetCommitResponseData> storeOffsets(
+            Group group, MemberContext member, OffsetCommitRequestData body) {
+        return group.execute(Group.Consistency.DURABLE, shard -> {
+            CoordinatorResult<OffsetCommitResponseData, CoordinatorRecord> result = shard.commitOffset(member, body);
+            for (CoordinatorRecord record : result.records()) {
+                if (record.key() instanceof OffsetCommitKey key) {
+                    inheritLineage(
+                            group, key, (OffsetCommitValue) record.value().message());
+                }
+            }
+            return result;
+        });
+    }
+
+    public List<Unconfirmed> listUnconfirmedOffsets() {
+        return List.copyOf(unconfirmedOffsets);
+    }
+
+    /** Gives each offset the lineage of its entry in {@code ends}, which was read after {@link #storeOffsets}. */
+    public static CompletableFuture<Void> storeLineages(Group group, Map<Unconfirmed, PartitionEnds.End> ends) {
+        List<CoordinatorRecord> records = new ArrayList<>();
+        ends.forEach((unconfirmed, end) -> {
+            CommittedOffset stored = unconfirmed.offset();
+            // A consumer that has outlived a repair repeats its position, which still refers to the lost records.
+            if (unconfirmed.isRepeated() && stored.lineage().isPresent() && stored.offset() > end.endOffset()) {
+                return;
+            }
+            group.findOffset(stored.partition())
+                    .filter(current -> current.topicId().equals(stored.topicId())
+                            && current.lineage().equals(stored.lineage()))
+                    .ifPresent(current -> records.add(CoordinatorRecord.record(
+                            new OffsetCommitKey()
+                                    .setGroup(group.getId())
+                                    .setTopic(stored.partition().topic())
+                                    .setPartition(stored.partition().partition()),
+                            new ApiMessageAndVersion(
+                                    current.encodeWithLineage(PartitionLineage.ofEnd(end)), VALUE_VERSION))));
+        });
+        return group.execute(Group.Consistency.DURABLE, _ -> new CoordinatorResult<>(records));
+    }
+
+    private void inheritLineage(Group group, OffsetCommitKey key, OffsetCommitValue value) {
+        Optional<CommittedOffset> previous = group.findOffset(
+                        CommittedOffset.fromRecord(key, value).partition())
+                .filter(offset -> offset.topicId().equals(value.topicId()));
+        previous.flatMap(CommittedOffset::lineage).ifPresent(lineage -> CommittedOffset.addLineage(value, lineage));
+        if (previous.filter(offset -> offset.commitTimeMillis() / CONFIRMATION_INTERVAL_MILLIS
+                        == value.commitTimestamp() / CONFIRMATION_INTERVAL_MILLIS)
+                .isEmpty()) {
+            unconfirmedOffsets.add(new Unconfirmed(
+                    CommittedOffset.fromRecord(key, value),
+                    previous.filter(offset -> offset.offset() == value.offset()).isPresent()));
+        }
+    }
+}
