@@ -33,3 +33,13 @@ A routine move, a graceful stop or a renewal also freed the last copy, since a s
 - **Limit:** the log is still lost if the bucket is lost after such a waiver, or while the journal's bucket is unreachable too.
 - **Tests:** `handoffDirectlyAfterTheLossOfTheOnlyLogBucketKeepsTheLog`, and `HandoffCheckpointTest`, which loses the bucket at a random time around a handoff under load. `model/handoff_checkpoint.pml`,
   with the mutants `handoff-skips-last-checkpoint` and `stall-waives-lost-log`.
+
+## A rejected checkpoint
+
+A rejected PUT of the checkpoint itself also ended the epoch. The owner's sessions now repeat it while a majority of its separate log buckets is unreachable or inactive, and its live log is not empty.
+A handoff already waits in that state, and no successor could read the log.
+
+- **Failed attempt:** a retry loop above the sessions lost the request's class and its cancellation.
+- **Rejected:** repeating it before the outage is noticed. A 403 that is particular to one node would then delay the takeover by a healthy one.
+- **Open:** a rejection in those first seconds, about 4 for an idle node, still discards the log, as do a crash and the two cases of a handoff above.
+- **Tests:** in `LogCopyDamageTest`, `ownerKeepsTheLogOfALostBucketWhileItsCheckpointIsRejected`, and the expected failure `ownerKeepsItsLogIfACheckpointIsRejectedBeforeItNoticesTheLoss`.

@@ -4,3 +4,19 @@
 - **Cause.** No progress marker or unreferenced table chunk shows such a loss. Only the committed position does, and `repair` does not read ZooKeeper.
 - **Workaround.** Pass the key from the node's error to `--object`. The test's segment then has all its bytes.
 - **Test.** `LostTailTest.repairWithoutAReportedKeyFindsEveryLostJournalTail`, an expected failure. It loses 2 to 12 records of one history, and the repair misses the loss of 2.
+
+## After a node has found the loss
+
+This case is fixed, and with it `fsck`'s pass of a store that has lost its last log chunk.
+
+| Option | Verdict |
+|---|---|
+| Give the tools ZooKeeper's address | Complete, but the commands would still pass the store by default |
+| Put the position in the contender's fences | A takeover fails before its fences, and changing that order would change the rules of fencing |
+| Store the lost key | After that object's return, it would hide a second lost slot |
+| **Store the committed position after the failure** | Chosen (`PositionReports`). It stays true, so nothing has to delete it, and no takeover reads it |
+
+- The report has the key of a third fence, which released versions keep as permanent and do not list as unknown.
+- A store that lacks a whole epoch gets no report, since a node must not write in a copy that no operator has accepted.
+- **Cost.** One GET for each container in `fsck`, one conditional PUT for each failed takeover of this kind, and one permanent object for each such epoch.
+- **Tests.** `PositionReportTest`.

@@ -11,6 +11,7 @@ import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.HistoryBoundary;
 import io.epochstore.core.recovery.LossProof;
+import io.epochstore.core.recovery.PositionReports;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.repair.fsck.Fsck;
@@ -18,6 +19,7 @@ import io.epochstore.repair.fsck.FsckReport;
 import io.epochstore.repair.fsck.Problem;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +38,7 @@ final class Diagnosis {
     /** The reported keys whose loss no stored object shows. */
     private final List<ChunkKey> reportedLosses;
 
-    /** The slots at which superseded epochs end, although a later slot proves that their owners had committed them. */
+    /** The slots at which logs or journals end, although a later slot or a node's report proves that their owners had committed them. */
     private final Set<SystemChunkKey> provedLostEnds;
 
     private boolean inconsistentRows;
@@ -59,7 +61,15 @@ final class Diagnosis {
                 .filter(this::isPermanentSeal)
                 .filter(seal -> LossProof.findFirst(store, seal, LossProof.listSlotsAbove(store, seal))
                         .isPresent())
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
+        if (!damage.isEmpty()) {
+            new PositionReports(store, context.getEnvironment())
+                    .findLoss(end.lastEpoch())
+                    .flatMap(loss -> ChunkKey.parse(loss.getKey()))
+                    .filter(damage::containsKey)
+                    .flatMap(LossProof::asSlot)
+                    .ifPresent(provedLostEnds::add);
+        }
         reportedLosses = reportedKeys.findLostKeys(context, end).stream()
                 .filter(key -> !damage.containsKey(key))
                 .toList();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 
 /** The sessions of one caller, such as an epoch, in each bucket that it has used. Thread-safe. */
 final class BucketSessions implements StallDetector {
@@ -25,6 +26,7 @@ final class BucketSessions implements StallDetector {
 
     private final StoreSchedulers schedulers;
     private final RetryPolicy retries;
+    private volatile BooleanSupplier holdsLastLogCopy = () -> false;
 
     @GuardedBy("this")
     private final Map<Integer, StoreSession> sessions = new TreeMap<>();
@@ -45,12 +47,22 @@ final class BucketSessions implements StallDetector {
         if (session == null) {
             session = schedulers.getScheduler(bucketIndex).openSession(retries);
             session.setPromoted(RequestClass.CHECKPOINT, checkpointsPromoted);
+            session.retryRejectedCreates(key ->
+                    holdsLastLogCopy.getAsBoolean() && !(ChunkKey.parse(key).orElse(null) instanceof LogKey));
             if (closed) {
                 session.close();
             }
             sessions.put(bucketIndex, session);
         }
         return session;
+    }
+
+    /**
+     * Repeats the rejected PUTs of all but log chunks while the lock-free {@code condition} holds. Their failure would end the epoch,
+     * and so discard the last copy of its live log.
+     */
+    void retryRejectedPutsWhile(BooleanSupplier condition) {
+        holdsLastLogCopy = condition;
     }
 
     /** Promotes checkpoints while appends are about to wait for them. Confined to the container's executor. */

@@ -6,11 +6,15 @@ import io.epochstore.core.api.HandoffOffer;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.journal.JournalWriter;
+import io.epochstore.core.format.layout.BucketBehindException;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.log.EpochLog;
 import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.recovery.Handoff;
+import io.epochstore.core.recovery.LossProof;
+import io.epochstore.core.recovery.PositionReports;
 import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.core.recovery.Takeover;
 import io.epochstore.core.witness.ContainerWitness;
@@ -131,6 +135,20 @@ final class EpochTransition {
         return previous == null
                 ? BlockedTakeover.ofFirstFailure(failure, keys, nowNanos)
                 : previous.withFailure(failure, keys, sample, nowNanos);
+    }
+
+    /**
+     * Starts to report the position of the {@code failed} attempt, if only that shows the loss of the slot in {@code failure}. A store
+     * that lacks a whole epoch is usually a copy, and stays unchanged. The next failure repeats a report that has not succeeded.
+     */
+    void reportPosition(EpochTransition failed, CorruptObjectException failure) {
+        TakeoverHint position = failed.takeover.getLatestPosition();
+        if (failure instanceof BucketBehindException
+                && position.isCommitted()
+                && ChunkKey.parse(failure.getKey()).flatMap(LossProof::asSlot).isPresent()) {
+            var _ = tasks.forkAction(
+                    "report-position", () -> new PositionReports(scope.getStore(), environment).createReport(position));
+        }
     }
 
     CompletableFuture<Claim> acceptGrant(HandoffGrant grant) {

@@ -45,6 +45,13 @@ final class HandoffCheckpoint {
                         || (placement.logBuckets().size() == 1 && buckets.isReachable(placement.journalBucket())));
     }
 
+    /** Returns whether only a checkpoint by this owner can save its live log. Thread-safe. */
+    boolean holdsLastLogCopy() {
+        return context.mayBeLogLost()
+                && isRequired()
+                && !state.getSnapshot().log().isEmpty();
+    }
+
     /** Completes when everything committed before this call is in the tables, or that is waived. */
     CompletableFuture<Void> checkpointIfRequired() {
         if (!isRequired()) {

@@ -259,7 +259,10 @@ final class TakeoverLoop {
                         () -> isRepeated
                                 ? absenceVerifier.verifyRepeatedFailure(damage)
                                 : absenceVerifier.verifyFailure(damage)),
-                verified -> retryClaimLater(hint, attempt.recordFailure(blockedTakeover, verified)));
+                verified -> {
+                    transition.reportPosition(attempt, verified);
+                    retryClaimLater(hint, attempt.recordFailure(blockedTakeover, verified));
+                });
     }
 
     private void retryClaimLater(TakeoverHint hint, BlockedTakeover blocked) {

@@ -79,6 +79,7 @@ public final class Takeover {
     private Consumer<JournalState> checkState = _ -> {};
     private Consumer<TakeoverHint> checkPosition = _ -> {};
     private volatile @Nullable EpochRecovery latestRecovery;
+    private volatile TakeoverHint latestPosition = TakeoverHint.NONE;
     private Optional<CommitReceipt> predecessorEnd = Optional.empty();
     private Duration sealDuration = Duration.ZERO;
     private Duration claimDuration = Duration.ZERO;
@@ -202,6 +203,7 @@ public final class Takeover {
      */
     public RecoveredState claim(String ownerId, TakeoverHint hint) {
         TakeoverHint position = hint.merge(callWitness(() -> witness.readPosition(scheduler)));
+        latestPosition = position;
         checkPosition.accept(position);
         PreparedClaim claim = account.runAdmitted(scheduler, () -> prepareClaim(ownerId, position));
         // This holds no more memory than the new owner will, so the next takeover may start.
@@ -406,6 +408,11 @@ public final class Takeover {
                         claim.previousLogEnd()));
     }
 
+    /** Returns the position with which {@link #claim} has last compared the store. */
+    public TakeoverHint getLatestPosition() {
+        return latestPosition;
+    }
+
     /** Returns the attempt id of the latest successful {@link #claim}. */
     public UUID getAttemptId() {
         return requireNonNull(confirmedAttemptId, "no epoch has been claimed");
@@ -475,6 +482,7 @@ public final class Takeover {
         Revocation revocation = callWitness(() -> attemptIds.isOwnClaim(recovery.getEpochRecord())
                 ? witness.revokeOwnClaim(recovery.getEpoch(), scheduler)
                 : witness.revokeEpoch(recovery.getEpoch(), scheduler));
+        latestPosition = latestPosition.merge(revocation.position());
         verifyPosition(recovery, revocation.position());
         return revocation;
     }

@@ -25,6 +25,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,7 @@ public final class StoreSession extends ForwardingObjectStore {
     boolean hasPermit;
     long answeredLogPutCount;
     volatile boolean closed;
+    volatile Predicate<String> retriesRejectedCreate = _ -> false;
 
     private final Environment environment;
     private final AtomicLong attemptCount = new AtomicLong();
@@ -79,6 +81,11 @@ public final class StoreSession extends ForwardingObjectStore {
         int bucketConnections = BucketLimits.computeBucketConnections(maxConnections);
         var scheduler = new StoreScheduler(store, environment, () -> bucketConnections, HedgePolicy.NEVER);
         return new StoreSession(scheduler, store, environment, retries, /* defersResponses= */ false);
+    }
+
+    /** Treats the rejection of a create as transient while {@code condition}, which must not block or lock, accepts its key. */
+    public void retryRejectedCreates(Predicate<String> condition) {
+        retriesRejectedCreate = condition;
     }
 
     @Override

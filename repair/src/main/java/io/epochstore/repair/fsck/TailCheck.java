@@ -10,6 +10,7 @@ import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.metadata.QuarantineRow;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.LossProof;
+import io.epochstore.core.recovery.PositionReports;
 import io.epochstore.core.recovery.SupersededEpoch;
 import io.epochstore.core.tools.inspect.ContainerInspector;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Finds a {@link LossProof}, which only a listing is sure to show. */
+/** Finds a {@link LossProof}, which only a listing is sure to show, and the loss that {@link PositionReports} prove. */
 record TailCheck(CheckContext context) {
     /** Blocks. */
     void verifyEnds() {
@@ -31,6 +32,9 @@ record TailCheck(CheckContext context) {
                 List.of(version.getJournalEnd(), version.getLogEnd()), end -> LossProof.listSlotsAbove(store, end));
         verifyOpenEnd(ContainerInspector.Version::getJournalEnd, listings.getFirst());
         verifyOpenEnd(ContainerInspector.Version::getLogEnd, listings.getLast());
+        new PositionReports(store, context.environment())
+                .findLoss(version.journal().epoch())
+                .ifPresent(context.findings()::addDamage);
         List<SystemChunkKey> ends =
                 context.mapInParallel(selectSupersededEpochs(), epoch -> SupersededEpoch.read(store, epoch)).stream()
                         .flatMap(Optional::stream)

@@ -24,6 +24,7 @@ import io.epochstore.core.format.log.StoredLogHeader;
 import io.epochstore.core.format.metadata.DecodedRow;
 import io.epochstore.core.format.table.TableChunkDecoder;
 import io.epochstore.core.recovery.EpochRecord;
+import io.epochstore.core.recovery.PositionReports;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Scheduler;
@@ -76,6 +77,9 @@ public final class ObjectDecoder {
                 describeSlot(
                         new LogReader(store).readSlot(slot),
                         written -> describeLog(written.content().header()));
+            case FenceKey report
+            when report.isPositionReport() ->
+                PositionReports.readPosition(store, report).map(Record.class::cast);
             case FenceKey _, ProgressKey _ ->
                 objects.readBytes(key.format(), ByteRange.all()).map(bytes -> {
                     Envelope.decode(cluster.clusterId(), key, bytes).expectEnd();

@@ -29,6 +29,7 @@ import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.read.range.ExtentReader;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.core.tools.inspect.StoredSegment;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.repair.fsck.Fsck;
@@ -422,11 +423,7 @@ class LogCopyDamageTest {
         runScenario(cluster -> {
             SimulatedBuckets buckets = cluster.useBuckets(1, 1);
             Container owner = cluster.openContainer("owner");
-            Writer writer = cluster.createSegment(owner, "a");
-            cluster.await(owner.checkpointNow());
-            cluster.append(owner, writer.newAppend(1, "one"));
-            buckets.loseBucket(1);
-            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+            Writer writer = appendAndLoseLogBucket(cluster, buckets, owner);
             cluster.injectFault(
                     request -> request.operation() == StoreRequest.Operation.CREATE
                             && request.key().endsWith(".b1"),
@@ -447,16 +444,68 @@ class LogCopyDamageTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"/journal/", "/pack/", "/table/"})
+    void ownerKeepsTheLogOfALostBucketWhileItsCheckpointIsRejected(String rejectedKeyPart) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 1);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = appendAndLoseLogBucket(cluster, buckets, owner);
+            // The first failures are transient, until the owner has noticed the loss.
+            for (StoreFault fault : List.of(TRANSIENT_FAILURE, REJECTION)) {
+                cluster.clearFaults();
+                cluster.injectFault(
+                        request -> request.operation() == StoreRequest.Operation.CREATE
+                                && request.key().contains(rejectedKeyPart),
+                        fault);
+                cluster.sleepMillis(20_000);
+            }
+
+            cluster.clearFaults();
+            buckets.replaceLostBucket();
+            cluster.sleepMillis(30_000);
+            assertThat(owner.getTermination()).isNotDone();
+            owner.close();
+            cluster.repairContainer(buckets);
+
+            assertThat(cluster.readAll(cluster.openContainer("next"), writer)).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void ownerKeepsItsLogIfACheckpointIsRejectedBeforeItNoticesTheLoss() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 1);
+            Container owner = cluster.openContainer("owner");
+            var _ = appendAndLoseLogBucket(cluster, buckets, owner);
+            cluster.injectFault(request -> request.operation() == StoreRequest.Operation.CREATE, REJECTION);
+
+            var _ = owner.checkpointNow();
+            cluster.sleepMillis(20_000);
+
+            KnownBug.expectFailure(
+                    "bug-rejected-log-put-discards-log",
+                    () -> assertThat(owner.getTermination()).isNotDone());
+            cluster.assertFailedWith(owner, ObjectStoreException.class);
+        });
+    }
+
+    /** Leaves the append "one" only in the memory of {@code owner}. */
+    private static Writer appendAndLoseLogBucket(TestCluster cluster, SimulatedBuckets buckets, Container owner) {
+        Writer writer = cluster.createSegment(owner, "a");
+        cluster.await(owner.checkpointNow());
+        cluster.append(owner, writer.newAppend(1, "one"));
+        buckets.loseBucket(1);
+        cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+        return writer;
+    }
+
     @Test
     void ownerKeepsItsLogWhileItsPutReachesARetiredBucket() {
         runScenario(cluster -> {
             SimulatedBuckets buckets = cluster.useBuckets(1, 1);
             Container owner = cluster.openContainer("owner");
-            Writer writer = cluster.createSegment(owner, "a");
-            cluster.await(owner.checkpointNow());
-            cluster.append(owner, writer.newAppend(1, "one"));
-            buckets.loseBucket(1);
-            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+            Writer writer = appendAndLoseLogBucket(cluster, buckets, owner);
             cluster.injectFault(
                     request -> request.key().endsWith(".b1") || request.key().contains("/pack/"), TRANSIENT_FAILURE);
             CompletableFuture<Long> pending = cluster.startAppend(owner, writer.newAppend(2, "two"));
@@ -481,11 +530,7 @@ class LogCopyDamageTest {
         runScenario(cluster -> {
             SimulatedBuckets buckets = cluster.useBuckets(1, 1);
             Container owner = cluster.openContainer("owner");
-            Writer writer = cluster.createSegment(owner, "a");
-            cluster.await(owner.checkpointNow());
-            cluster.append(owner, writer.newAppend(1, "one"));
-            buckets.loseBucket(1);
-            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+            Writer writer = appendAndLoseLogBucket(cluster, buckets, owner);
             cluster.injectFault(request -> request.key().endsWith(".b1"), TRANSIENT_FAILURE);
 
             var _ = owner.handOff();
@@ -504,11 +549,7 @@ class LogCopyDamageTest {
         runScenario(cluster -> {
             SimulatedBuckets buckets = cluster.useBuckets(1, 1);
             Container owner = cluster.openContainer("owner");
-            Writer writer = cluster.createSegment(owner, "a");
-            cluster.await(owner.checkpointNow());
-            cluster.append(owner, writer.newAppend(1, "one"));
-            buckets.loseBucket(1);
-            cluster.getObjects().keySet().removeIf(key -> key.endsWith(".b1"));
+            Writer writer = appendAndLoseLogBucket(cluster, buckets, owner);
             cluster.injectFault(request -> request.key().endsWith(".b1"), TRANSIENT_FAILURE);
             var _ = cluster.startAppend(owner, writer.newAppend(2, "two"));
             cluster.sleepMillis(5500);
