@@ -1,5 +1,6 @@
 package io.epochstore.repair;
 
+import io.epochstore.core.api.NameScope;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Table;
@@ -21,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The segments of which any row or log operation survives, deleted ones included. Not thread-safe. */
 final class SegmentDrafts {
-    private static final String SUBSTITUTE_NAME_PREFIX = "lost+found/";
-
     private final SurvivingTables tables;
     private final LongPredicate hasLostAndFoundEntry;
     private final NavigableMap<Long, SegmentDraft> segments = new TreeMap<>();
@@ -132,7 +131,7 @@ final class SegmentDrafts {
         for (SegmentDraft segment : segments.values()) {
             if (segment.keepsBytes() && segment.findName().isEmpty()) {
                 segment.setSubstituteName(LongStream.iterate(0, suffix -> suffix + 1)
-                        .mapToObj(suffix -> SUBSTITUTE_NAME_PREFIX + segment.getId() + "-" + suffix)
+                        .mapToObj(suffix -> NameScope.SUBSTITUTE_PREFIX + segment.getId() + "-" + suffix)
                         .filter(name -> routesToContainer.test(name) && !names.contains(name))
                         .findFirst()
                         .orElseThrow());

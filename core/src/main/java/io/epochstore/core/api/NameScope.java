@@ -12,6 +12,9 @@ public record NameScope(List<String> prefixes, boolean includesInternal, boolean
     /** Nodes act on the content of these segments with their own rights, for example to delete a Kafka topic. */
     public static final String INTERNAL_PREFIX = "kafka-internal/";
 
+    /** A repair gives such a name to a segment whose own is lost. */
+    public static final String SUBSTITUTE_PREFIX = "lost+found/";
+
     public static final NameScope ALL = new NameScope(List.of(""));
 
     /** The scope of a node's Kafka protocol. */

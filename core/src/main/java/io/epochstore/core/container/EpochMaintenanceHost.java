@@ -105,7 +105,7 @@ record EpochMaintenanceHost(
 
     @Override
     public CompletableFuture<Void> deleteExpiredSegment(long segmentId) {
-        return submitRemoval(SegmentCommand.forExpiry(segmentId, context.epoch()));
+        return submitRemoval(SegmentCommand.forExpiry(segmentId, context.epoch(), gracePeriod));
     }
 
     @Override

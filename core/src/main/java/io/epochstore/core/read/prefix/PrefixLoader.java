@@ -137,14 +137,14 @@ final class PrefixLoader {
         cursors.setFlag(index, SegmentCursors.KNOWN);
     }
 
-    /** A segment that exists outside the prefix or the scope must not be reported as deleted. */
+    /** A segment that exists outside the prefix or the scope must not be reported as deleted, unless a repair has renamed it. */
     private void checkAbsent(List<Integer> positionIndexes) {
         List<Long> storedIds = positionIndexes.stream()
                 .map(index -> lineage.toStoredId(start.segmentIds().get(index)))
                 .filter(storedId -> storedId != Lineage.NO_SEGMENT_ID)
                 .toList();
         for (SegmentState segment : snapshot.loadSegments(storedIds).values()) {
-            if (!segment.isDeleted()) {
+            if (!segment.isDeleted() && !segment.getName().startsWith(NameScope.SUBSTITUTE_PREFIX)) {
                 segment.checkAccess(scope);
                 throw Rejections.newInvalidArgument("the position has segment %d, whose name lacks the prefix '%s'"
                         .formatted(lineage.toPublicId(segment.getId()), start.prefix()));
@@ -158,7 +158,7 @@ final class PrefixLoader {
         ContainerException error = isCurrentId
                 ? new ContainerException(
                         ErrorCode.SEGMENT_NOT_FOUND,
-                        "segment %d was deleted, and whether it had bytes from offset %d on is no longer recorded"
+                        "segment %d was deleted or has lost its name in a repair, and whether it had bytes from offset %d on is no longer recorded"
                                 .formatted(publicId, offset))
                 : continueFork(publicId, offset);
         state.absences.add(new PrefixBatch.Event(PrefixBatch.Kind.REMOVED, publicId, offset, Optional.of(error)));

@@ -135,12 +135,16 @@ public final class SegmentCommand extends Command<SegmentInfo> {
                         : List.of());
     }
 
-    /** Deletes the segment if the rules still let it expire, and only in {@code epoch}. */
-    public static SegmentCommand forExpiry(long segmentId, long epoch) {
+    /**
+     * Deletes the segment if the rules still let it expire, and only in {@code epoch}. Its row stays for {@code grace}, so that
+     * a disconnected consumer of its prefix learns of the bytes that it has missed.
+     */
+    public static SegmentCommand forExpiry(long segmentId, long epoch, Duration grace) {
         return forRemoval(
                 segmentId,
                 epoch,
-                (segment, machine) -> machine.getRules().isExpired(segment.toRow()) ? planDelete(segment) : List.of());
+                (segment, machine) -> machine.getRules().isExpired(segment.toRow())
+ ? addGrace(planDelete(segment), segment, Removal.Cause.DELETION, GracePeriods.getDeletionEndOffset(segment.getLength()), grace) : List.of());
     }
 
     public static SegmentCommand forSetRetention(

@@ -1,5 +1,9 @@
 package io.epochstore.core.container;
 
+import io.epochstore.knownbug.KnownBug;
+import io.epochstore.core.format.layout.Format;
+import io.epochstore.core.api.SegmentRule;
+import java.util.UUID;
 import static io.epochstore.core.container.HistoryFixture.copyObjects;
 import static io.epochstore.core.container.HistoryFixture.restoreObjects;
 import static io.epochstore.core.container.HistoryFixture.startHistory;
@@ -312,6 +316,60 @@ class PrefixTest {
             assertThat(consumer.connect(restored).receive())
                     .containsExactly(
                             "t/revived: from 0", "t/revived: SKIPPED 2 SEGMENT_NOT_FOUND", "t/revived: REMOVED 2");
+        });
+    }
+
+    @Test
+    void consumerLearnsOfASegmentThatExpiredWhileItWasDisconnected() {
+        runScenario(UndoTest.CONFIG, cluster -> {
+            Container owner = cluster.openContainer("a");
+            HoldTest.setRules(cluster, owner, new SegmentRule.Defaults("t/", RetentionPolicy.KEEP_ALL, /* deletesEmptySegments= */ true));
+            var consumer = new Consumer(cluster, "t/").connect(owner);
+            consumer.receive();
+            consumer.disconnect();
+            Writer missed = cluster.openWriter(
+                    owner,
+                    cluster.await(owner.createSegment("t/missed", new RetentionPolicy(1000, 0), 0)).segmentId(),
+                    new UUID(0, 1));
+            cluster.append(owner, missed.newAppend(1, "ab"));
+            cluster.await(owner.sealSegment(missed.segmentId()));
+            cluster.sleepMillis(120_000);
+            cluster.await(owner.collectNow());
+            assertThat(cluster.await(owner.listSegments("t/", "", 1))).isEmpty();
+
+            assertThat(consumer.connect(owner).receive())
+                    .containsExactly("t/missed: from 0", "t/missed: SKIPPED 2 SEGMENT_NOT_FOUND", "t/missed: REMOVED 2");
+        });
+    }
+
+    @Test
+    void consumerLearnsOfASegmentWhoseGracePeriodEndedWhileItWasDisconnected() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("a");
+            var consumer = new Consumer(cluster, "t/").connect(owner);
+            consumer.receive();
+            consumer.disconnect();
+            cluster.await(owner.deleteSegment(createWithText(cluster, owner, "t/missed", "ab").segmentId()));
+            cluster.await(owner.collectNow());
+
+            List<String> events = consumer.connect(owner).receive();
+
+            KnownBug.expectFailure("bug-prefix-consumer-misses-collected-segment", () -> assertThat(events).isNotEmpty());
+        });
+    }
+
+    @Test
+    void segmentThatARepairHasRenamedIsReportedAndTheOthersContinue() {
+        runScenario(cluster -> {
+            Container owner = cluster.openContainer("a");
+            createWithText(cluster, owner, "t/1", "a");
+            long renamedId = createWithText(cluster, owner, NameScope.SUBSTITUTE_PREFIX + "1-0", "b").segmentId();
+            var consumer = new Consumer(cluster, "t/");
+            consumer.offsets.put(renamedId, 0L);
+
+            assertThat(consumer.connect(owner).receive())
+                    .contains("t/1: 0 a")
+                    .anyMatch(line -> line.endsWith("REMOVED 0 SEGMENT_NOT_FOUND"));
         });
     }
 
