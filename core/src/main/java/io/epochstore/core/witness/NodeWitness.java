@@ -1,7 +1,7 @@
 package io.epochstore.core.witness;
 
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.format.log.WitnessResult;
+import io.epochstore.core.format.layout.WitnessResult;
 import io.epochstore.core.witness.WitnessStore.Register;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;

@@ -3,7 +3,7 @@ package io.epochstore.core.witness;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.FencedException;
-import io.epochstore.core.format.log.WitnessResult;
+import io.epochstore.core.format.layout.WitnessResult;
 import io.epochstore.core.witness.WitnessStore.Register;
 import java.util.ArrayDeque;
 import java.util.List;

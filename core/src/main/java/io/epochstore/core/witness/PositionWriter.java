@@ -5,7 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.log.FenceLease;
-import io.epochstore.core.format.log.WitnessResult;
+import io.epochstore.core.format.layout.WitnessResult;
 import io.epochstore.core.witness.WitnessStore.Register;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;

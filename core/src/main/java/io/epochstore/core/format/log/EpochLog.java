@@ -1,5 +1,6 @@
 package io.epochstore.core.format.log;
 
+import io.epochstore.core.format.layout.WitnessResult;
 import com.google.common.collect.Iterables;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;

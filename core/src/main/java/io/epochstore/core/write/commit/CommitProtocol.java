@@ -6,7 +6,7 @@ import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.EpochLog;
-import io.epochstore.core.format.log.WitnessResult;
+import io.epochstore.core.format.layout.WitnessResult;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.witness.ContainerWitness;
 import java.time.Duration;

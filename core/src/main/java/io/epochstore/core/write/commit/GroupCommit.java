@@ -11,7 +11,7 @@ import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.core.format.log.LogBatch;
 import io.epochstore.core.format.log.LogChunk;
 import io.epochstore.core.format.log.LogOperation;
-import io.epochstore.core.format.log.WitnessResult;
+import io.epochstore.core.format.layout.WitnessResult;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OneShotTimer;
 import io.epochstore.core.state.epoch.OwnershipConfirmer;

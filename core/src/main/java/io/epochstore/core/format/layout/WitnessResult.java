@@ -1,4 +1,4 @@
-package io.epochstore.core.format.log;
+package io.epochstore.core.format.layout;
 
 /** Why a position no longer waits for the witness. */
 public enum WitnessResult {
