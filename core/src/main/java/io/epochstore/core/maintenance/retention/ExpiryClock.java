@@ -49,6 +49,14 @@ public final class ExpiryClock {
         return OptionalLong.of(sample.earliestMillis());
     }
 
+    /**
+     * Returns whether the safe time has reached {@code timeMillis}, an earlier reading or 0. Between responses, the buckets'
+     * clocks are estimated from the node's, so only a request that began after that reading makes them independent evidence.
+     */
+    boolean confirmsTime(long timeMillis) {
+        return readSafeTimeMillis().orElse(0) >= timeMillis;
+    }
+
     /** Returns the time before which a commit is older than {@code ageMillis} at the safe time {@code timeMillis}. */
     long findCutoffMillis(long timeMillis, long ageMillis) {
         return Math.min(timeMillis - ageMillis, history.findMinTimeMillis(ageMillis));

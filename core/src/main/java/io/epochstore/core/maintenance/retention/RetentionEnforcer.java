@@ -121,10 +121,10 @@ public final class RetentionEnforcer {
         Map<Boolean, List<Evaluation>> dueByIsPartition = selectDueTruncations(evaluations).stream()
                 .collect(Collectors.partitioningBy(evaluation -> KafkaSegments.isPartition(
                         evaluation.segment().orElseThrow().name())));
-        runTruncations(dueByIsPartition.getOrDefault(false, List.of()));
-        runTruncations(selectPermitted(dueByIsPartition.getOrDefault(true, List.of())));
-        runRemovals(emptySegments.planDeletions(rules));
-        runRemovals(gracePeriods.planEnds(rules, timeMillis));
+        runTruncations(dueByIsPartition.getOrDefault(false, List.of()), timeMillis);
+        runTruncations(selectPermitted(dueByIsPartition.getOrDefault(true, List.of())), timeMillis);
+        runRemovals(emptySegments.planDeletions(rules), timeMillis);
+        runRemovals(gracePeriods.planEnds(rules, timeMillis), timeMillis);
 
         List<Evaluation> changes = evaluations.stream()
                 .filter(evaluation ->
@@ -249,18 +249,20 @@ public final class RetentionEnforcer {
                 .toList();
     }
 
-    private void runTruncations(List<Evaluation> evaluations) {
+    private void runTruncations(List<Evaluation> evaluations, long timeMillis) {
         runRemovals(Lists.transform(evaluations, evaluation -> {
             SegmentRow segment = evaluation.segment().orElseThrow();
             return () -> context.host()
                     .truncateForRetention(segment.segmentId(), evaluation.truncationOffset(), segment.retention());
-        }));
+        }), timeMillis);
     }
 
-    private void runRemovals(List<Supplier<CompletableFuture<Void>>> removals) {
+    /** The gate has just read from the store, whose response exposes a jump of the node's clocks before {@code timeMillis}. */
+    private void runRemovals(List<Supplier<CompletableFuture<Void>>> removals, long timeMillis) {
         if (!removals.isEmpty()) {
-            gate.runBatch(() ->
-                    CompletableFuture.allOf(removals.stream().map(Supplier::get).toArray(CompletableFuture<?>[]::new)));
+            gate.runBatch(() -> clock.confirmsTime(timeMillis)
+                    ? CompletableFuture.allOf(removals.stream().map(Supplier::get).toArray(CompletableFuture<?>[]::new))
+                    : CompletableFuture.allOf());
         }
     }
 

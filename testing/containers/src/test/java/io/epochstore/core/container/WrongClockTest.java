@@ -1,5 +1,7 @@
 package io.epochstore.core.container;
 
+import io.epochstore.core.format.layout.RetentionPauseRecords;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +40,35 @@ class WrongClockTest {
             cluster.sleepMillis(120_000);
 
             assertThat(cluster.readAll(second, writer)).isEqualTo("data");
+        });
+    }
+
+    /** A pause of two days stands for the jump: all timers expire, and the estimate of the store's clock follows the node's. */
+    @Test
+    void jumpOfBothClocksOfANodeExpiresNothing() {
+        runScenario(cluster -> {
+            SimulatedProcess node = cluster.simulation.startProcess("a");
+            Container container = cluster.openContainer(node);
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.await(container.setRetention(writer.segmentId(), new RetentionPolicy(Duration.ofDays(1).toMillis(), 0)));
+            cluster.append(container, writer.newAppend(1, "data"));
+            cluster.await(container.compactNow());
+            cluster.sleepMillis(60_000);
+
+            node.pause();
+            cluster.sleepMillis(Duration.ofDays(2).toMillis());
+            var isCorrected = new AtomicBoolean();
+            cluster.store.addObserver(request -> {
+                if (request.keys().stream().anyMatch(key -> key.startsWith(RetentionPauseRecords.KEY_PREFIX))) {
+                    isCorrected.set(true);
+                    cluster.store.setClockSkew(Duration.ofDays(-2));
+                }
+            });
+            node.resume();
+            cluster.sleepMillis(60_000);
+
+            assertThat(isCorrected).isTrue();
+            assertThat(cluster.await(container.getSegmentInfo(writer.segmentId())).startOffset()).isZero();
         });
     }
 
