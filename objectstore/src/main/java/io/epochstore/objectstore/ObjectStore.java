@@ -83,7 +83,7 @@ public interface ObjectStore {
 
     /**
      * Returns a lower bound on the store's wall clock, usually within one second of it, or empty before the first
-     * response. It is early by any time that this machine was suspended since the last response. Makes no request and
+     * response. It is early by any time that this machine was suspended since the last response, and may be as old as that response after minutes without a request. Makes no request and
      * does not block.
      */
     OptionalLong estimateTimeMillis();

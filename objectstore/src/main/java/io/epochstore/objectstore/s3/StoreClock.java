@@ -23,6 +23,9 @@ final class StoreClock {
     /** How far a step back can leave the estimate behind the store's clock. Age retention allows for this much. */
     private static final long MAX_LAG_MILLIS = 2000;
 
+    /** A running node reads from each bucket far more often, so a longer silence may be a jump of its clock source. */
+    private static final long MAX_EXTRAPOLATION_NANOS = TimeUnit.MINUTES.toNanos(10);
+
     private static final long UNKNOWN = Long.MIN_VALUE;
 
     private final Clock clock;
@@ -30,6 +33,8 @@ final class StoreClock {
     // Written under the lock of this object.
     private volatile long offsetMillis = UNKNOWN;
     private long lastRaiseNanos;
+    private long lastRequestNanos;
+    private long lastDateMillis;
 
     StoreClock(Clock clock) {
         this.clock = clock;
@@ -41,6 +46,10 @@ final class StoreClock {
         long minOffsetMillis = dateMillis - TimeUnit.NANOSECONDS.toMillis(responseNanos);
         long maxOffsetMillis =
                 dateMillis + ObjectStore.TIME_RESOLUTION_MILLIS - TimeUnit.NANOSECONDS.toMillis(requestNanos);
+        if (offsetMillis == UNKNOWN || requestNanos - lastRequestNanos >= 0) {
+            lastRequestNanos = requestNanos;
+            lastDateMillis = dateMillis;
+        }
         if (offsetMillis < minOffsetMillis) {
             offsetMillis = minOffsetMillis;
             lastRaiseNanos = responseNanos;
@@ -50,7 +59,14 @@ final class StoreClock {
         }
     }
 
-    OptionalLong estimateTimeMillis() {
+    /** Returns the last Date itself after a long silence, since the extrapolation would only repeat the local clock. */
+    synchronized OptionalLong estimateTimeMillis() {
+        return offsetMillis != UNKNOWN && clock.nanoTime() - lastRequestNanos > MAX_EXTRAPOLATION_NANOS
+                ? OptionalLong.of(lastDateMillis)
+                : extrapolateTimeMillis();
+    }
+
+    OptionalLong extrapolateTimeMillis() {
         return offsetMillis == UNKNOWN
                 ? OptionalLong.empty()
                 : OptionalLong.of(TimeUnit.NANOSECONDS.toMillis(clock.nanoTime()) + offsetMillis);

@@ -29,6 +29,20 @@ class StoreClockTest {
     }
 
     @Test
+    void jumpOfTheMonotonicClockDoesNotMoveTheEstimate() {
+        recordExchange(10, 50_000);
+        elapsedMillis += 86_400_000;
+        assertThat(storeClock.estimateTimeMillis()).hasValue(50_000);
+
+        // The clock jumps again while this request is in flight.
+        recordExchange(86_400_000, 51_000);
+        assertThat(storeClock.estimateTimeMillis()).hasValue(51_000);
+
+        recordExchange(10, 52_000);
+        assertThat(storeClock.estimateTimeMillis()).hasValue(52_000);
+    }
+
+    @Test
     void responseReadAfterPauseDoesNotMoveEstimateBack() {
         recordExchange(10, 50_000);
         recordExchange(30_000, 50_000);
