@@ -96,7 +96,10 @@ public final class NodeAssembly {
         this.storeMonitor =
                 new StoreMonitor(cluster, platform.buckets(), platform.bucketConnector(), environment, registry);
         var coordinator = new Coordinator(platform.zooKeeper(), environment, clusterId, cluster.containerCount(), self);
-        this.witness = NodeWitness.start(coordinator.getWitnessStore(), environment);
+        this.witness = NodeWitness.start(
+                coordinator.getWitnessStore(),
+                environment,
+                () -> storeMonitor.getBuckets().estimateTimesMillis().getMax());
         new WitnessMetrics(witness).bindTo(registry);
         var containers = new ContainerRuntime(
                 environment, storeMonitor.getBuckets(), witness, allocator, cluster, self.getNodeId(), config);

@@ -2,8 +2,8 @@ package io.epochstore.core.witness;
 
 import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.FencedException;
-import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.core.format.layout.WitnessResult;
+import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.runtime.Scheduler;
 import java.util.concurrent.CompletableFuture;
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -33,9 +34,13 @@ public final class NodeWitness implements Witness, AutoCloseable {
         this.writer = writer;
     }
 
-    /** Returns a running witness. It makes no request before a container does. */
-    public static NodeWitness start(WitnessStore store, Environment environment) {
-        var writer = new PositionWriter(store, environment);
+    /**
+     * Returns a running witness. It makes no request before a container does.
+     *
+     * @param storeClock the latest estimate of the buckets' times in milliseconds, or {@link Long#MIN_VALUE} if there is none
+     */
+    public static NodeWitness start(WitnessStore store, Environment environment, LongSupplier storeClock) {
+        var writer = new PositionWriter(store, environment, storeClock);
         writer.start();
         return new NodeWitness(store, writer);
     }

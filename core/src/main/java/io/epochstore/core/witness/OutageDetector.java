@@ -1,7 +1,9 @@
 package io.epochstore.core.witness;
 
+import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.runtime.Clock;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Decides whether owners may acknowledge without the witness. Not thread-safe.
@@ -22,7 +24,9 @@ final class OutageDetector {
     private static final int RECONNECTION_TICKS = 40;
 
     private final Clock clock;
+    private final LongSupplier storeClock;
     private long tickNanos;
+    private long tickStoreMillis = Long.MIN_VALUE;
     private long tickWallMillis;
     private int remainingReconnectionTicks;
     private boolean batchRunning;
@@ -30,7 +34,8 @@ final class OutageDetector {
     private boolean batchFailed;
     private boolean previousBatchFailed;
 
-    OutageDetector(Clock clock) {
+    OutageDetector(Clock clock, LongSupplier storeClock) {
+        this.storeClock = storeClock;
         this.clock = clock;
         tickNanos = clock.nanoTime();
         tickWallMillis = clock.currentTimeMillis();
@@ -40,6 +45,7 @@ final class OutageDetector {
         remainingReconnectionTicks = isTickOverdue() ? RECONNECTION_TICKS : Math.max(0, remainingReconnectionTicks - 1);
         tickNanos = clock.nanoTime();
         tickWallMillis = clock.currentTimeMillis();
+        tickStoreMillis = storeClock.getAsLong();
         if (batchRunning && ++silentTickCount >= RESPONSE_TIMEOUT_TICKS) {
             batchFailed = true;
         }
@@ -78,9 +84,12 @@ final class OutageDetector {
         return remainingReconnectionTicks > 0 || isTickOverdue();
     }
 
-    /** The monotonic clock can miss a suspension of the machine, which the wall clock then shows. */
+    /** The monotonic clock can miss a suspension of the machine, which the wall clock then shows, or else the response to the commit's PUT. */
     private boolean isTickOverdue() {
         return clock.nanoTime() - tickNanos > MIN_PAUSE.toNanos()
-                || clock.currentTimeMillis() - tickWallMillis > MIN_PAUSE.toMillis();
+                || clock.currentTimeMillis() - tickWallMillis > MIN_PAUSE.toMillis()
+                || (tickStoreMillis != Long.MIN_VALUE
+                        && storeClock.getAsLong()
+                                > tickStoreMillis + MIN_PAUSE.toMillis() + ObjectStore.TIME_RESOLUTION_MILLIS);
     }
 }

@@ -4,8 +4,8 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.epochstore.core.api.TakeoverHint;
-import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.core.format.layout.WitnessResult;
+import io.epochstore.core.format.log.FenceLease;
 import io.epochstore.core.witness.WitnessStore.Register;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,12 +77,12 @@ final class PositionWriter {
     private long commitCount;
     private long waitNanos;
 
-    PositionWriter(WitnessStore store, Environment environment) {
+    PositionWriter(WitnessStore store, Environment environment, LongSupplier storeClock) {
         this.store = store;
         this.environment = environment;
         scheduler = environment.scheduler();
         tickExecutor = scheduler.newSerialExecutor();
-        outage = new OutageDetector(environment.clock());
+        outage = new OutageDetector(environment.clock(), storeClock);
         batchStartNanos = environment.clock().nanoTime();
     }
 

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeWitnessTest {
     private static final int CONTAINER_ID = 3;
@@ -38,7 +39,7 @@ class NodeWitnessTest {
             this.environment = environment;
             scheduler = environment.scheduler();
             ownerProcess = simulation.startProcess("owner");
-            ownerNode = registers.startNode(ownerProcess.getEnvironment());
+            ownerNode = registers.startNode(ownerProcess.getEnvironment(), simulation::getTimeMillis);
             owner = ownerNode.openContainer(CONTAINER_ID);
             contender = registers.startNode(environment).openContainer(CONTAINER_ID);
         }
@@ -198,11 +199,17 @@ class NodeWitnessTest {
     }
 
     /** The requests fail for 2 s after the pause, as they do while ZooKeeper's client replaces its expired session. */
-    @Test
-    void failuresThatFollowAPauseDoNotPermitTheFallback() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failuresThatFollowAPauseDoNotPermitTheFallback(boolean stopsBothClocks) {
         runScenario(fixture -> {
             fixture.recordPosition(fixture.owner, createPosition(1, 1));
-            fixture.ownerProcess.pause();
+            if (stopsBothClocks) {
+                fixture.ownerProcess.suspend();
+                fixture.ownerProcess.setClockSkew(Duration.ofSeconds(-10));
+            } else {
+                fixture.ownerProcess.pause();
+            }
             fixture.sleepMillis(10_000);
             var _ = fixture.contender.revokeEpoch(1, fixture.scheduler);
             fixture.registers.setCondition(Condition.REFUSING);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -31,7 +32,11 @@ public final class SimulatedWitness {
     private long writeCount;
 
     public NodeWitness startNode(Environment environment) {
-        return NodeWitness.start(new Connection(environment), environment);
+        return startNode(environment, () -> Long.MIN_VALUE);
+    }
+
+    NodeWitness startNode(Environment environment, LongSupplier storeClock) {
+        return NodeWitness.start(new Connection(environment), environment, storeClock);
     }
 
     public void setCondition(Condition condition) {

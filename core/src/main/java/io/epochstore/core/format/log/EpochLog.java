@@ -1,6 +1,5 @@
 package io.epochstore.core.format.log;
 
-import io.epochstore.core.format.layout.WitnessResult;
 import com.google.common.collect.Iterables;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
@@ -10,6 +9,7 @@ import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.SlotWriter;
+import io.epochstore.core.format.layout.WitnessResult;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Cancellable;

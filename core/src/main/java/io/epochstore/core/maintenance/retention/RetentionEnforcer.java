@@ -207,6 +207,12 @@ public final class RetentionEnforcer {
             return new Evaluation(entry, row, 0, NEVER);
         }
         SegmentRow segment = row.get();
+        if (timeMillis == 0
+                && segment.grace().retentionShortened()
+                && segment.retention().maxAgeMillis() > 0) {
+            // A truncation by size would start the grace period, which could end before the bytes expire by age.
+            return new Evaluation(entry, row, segment.startOffset(), IMMEDIATELY);
+        }
         var limits = new RetentionLimits(rows, segment);
         long offset = limits.findTruncationOffset(clock, timeMillis);
         long pollMillis = MAX_POLLED_PASSES * settings.interval().toMillis();
@@ -250,18 +256,22 @@ public final class RetentionEnforcer {
     }
 
     private void runTruncations(List<Evaluation> evaluations, long timeMillis) {
-        runRemovals(Lists.transform(evaluations, evaluation -> {
-            SegmentRow segment = evaluation.segment().orElseThrow();
-            return () -> context.host()
-                    .truncateForRetention(segment.segmentId(), evaluation.truncationOffset(), segment.retention());
-        }), timeMillis);
+        runRemovals(
+                Lists.transform(evaluations, evaluation -> {
+                    SegmentRow segment = evaluation.segment().orElseThrow();
+                    return () -> context.host()
+                            .truncateForRetention(
+                                    segment.segmentId(), evaluation.truncationOffset(), segment.retention());
+                }),
+                timeMillis);
     }
 
     /** The gate has just read from the store, whose response exposes a jump of the node's clocks before {@code timeMillis}. */
     private void runRemovals(List<Supplier<CompletableFuture<Void>>> removals, long timeMillis) {
         if (!removals.isEmpty()) {
             gate.runBatch(() -> clock.confirmsTime(timeMillis)
-                    ? CompletableFuture.allOf(removals.stream().map(Supplier::get).toArray(CompletableFuture<?>[]::new))
+                    ? CompletableFuture.allOf(
+                            removals.stream().map(Supplier::get).toArray(CompletableFuture<?>[]::new))
                     : CompletableFuture.allOf());
         }
     }

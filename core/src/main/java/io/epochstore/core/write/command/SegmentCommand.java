@@ -144,7 +144,13 @@ public final class SegmentCommand extends Command<SegmentInfo> {
                 segmentId,
                 epoch,
                 (segment, machine) -> machine.getRules().isExpired(segment.toRow())
- ? addGrace(planDelete(segment), segment, Removal.Cause.DELETION, GracePeriods.getDeletionEndOffset(segment.getLength()), grace) : List.of());
+                        ? addGrace(
+                                planDelete(segment),
+                                segment,
+                                Removal.Cause.DELETION,
+                                GracePeriods.getDeletionEndOffset(segment.getLength()),
+                                grace)
+                        : List.of());
     }
 
     public static SegmentCommand forSetRetention(

@@ -1,9 +1,5 @@
 package io.epochstore.core.container;
 
-import io.epochstore.knownbug.KnownBug;
-import io.epochstore.core.format.layout.Format;
-import io.epochstore.core.api.SegmentRule;
-import java.util.UUID;
 import static io.epochstore.core.container.HistoryFixture.copyObjects;
 import static io.epochstore.core.container.HistoryFixture.restoreObjects;
 import static io.epochstore.core.container.HistoryFixture.startHistory;
@@ -21,14 +17,17 @@ import io.epochstore.core.api.PrefixListener;
 import io.epochstore.core.api.PrefixSession;
 import io.epochstore.core.api.PrefixStart;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.history.IdRenewal;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -323,13 +322,17 @@ class PrefixTest {
     void consumerLearnsOfASegmentThatExpiredWhileItWasDisconnected() {
         runScenario(UndoTest.CONFIG, cluster -> {
             Container owner = cluster.openContainer("a");
-            HoldTest.setRules(cluster, owner, new SegmentRule.Defaults("t/", RetentionPolicy.KEEP_ALL, /* deletesEmptySegments= */ true));
+            HoldTest.setRules(
+                    cluster,
+                    owner,
+                    new SegmentRule.Defaults("t/", RetentionPolicy.KEEP_ALL, /* deletesEmptySegments= */ true));
             var consumer = new Consumer(cluster, "t/").connect(owner);
             consumer.receive();
             consumer.disconnect();
             Writer missed = cluster.openWriter(
                     owner,
-                    cluster.await(owner.createSegment("t/missed", new RetentionPolicy(1000, 0), 0)).segmentId(),
+                    cluster.await(owner.createSegment("t/missed", new RetentionPolicy(1000, 0), 0))
+                            .segmentId(),
                     new UUID(0, 1));
             cluster.append(owner, missed.newAppend(1, "ab"));
             cluster.await(owner.sealSegment(missed.segmentId()));
@@ -338,7 +341,8 @@ class PrefixTest {
             assertThat(cluster.await(owner.listSegments("t/", "", 1))).isEmpty();
 
             assertThat(consumer.connect(owner).receive())
-                    .containsExactly("t/missed: from 0", "t/missed: SKIPPED 2 SEGMENT_NOT_FOUND", "t/missed: REMOVED 2");
+                    .containsExactly(
+                            "t/missed: from 0", "t/missed: SKIPPED 2 SEGMENT_NOT_FOUND", "t/missed: REMOVED 2");
         });
     }
 
@@ -349,12 +353,15 @@ class PrefixTest {
             var consumer = new Consumer(cluster, "t/").connect(owner);
             consumer.receive();
             consumer.disconnect();
-            cluster.await(owner.deleteSegment(createWithText(cluster, owner, "t/missed", "ab").segmentId()));
+            cluster.await(owner.deleteSegment(
+                    createWithText(cluster, owner, "t/missed", "ab").segmentId()));
             cluster.await(owner.collectNow());
 
             List<String> events = consumer.connect(owner).receive();
 
-            KnownBug.expectFailure("bug-prefix-consumer-misses-collected-segment", () -> assertThat(events).isNotEmpty());
+            KnownBug.expectFailure(
+                    "bug-prefix-consumer-misses-collected-segment",
+                    () -> assertThat(events).isNotEmpty());
         });
     }
 
@@ -363,7 +370,8 @@ class PrefixTest {
         runScenario(cluster -> {
             Container owner = cluster.openContainer("a");
             createWithText(cluster, owner, "t/1", "a");
-            long renamedId = createWithText(cluster, owner, NameScope.SUBSTITUTE_PREFIX + "1-0", "b").segmentId();
+            long renamedId = createWithText(cluster, owner, NameScope.SUBSTITUTE_PREFIX + "1-0", "b")
+                    .segmentId();
             var consumer = new Consumer(cluster, "t/");
             consumer.offsets.put(renamedId, 0L);
 

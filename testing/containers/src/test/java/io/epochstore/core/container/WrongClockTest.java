@@ -1,7 +1,5 @@
 package io.epochstore.core.container;
 
-import io.epochstore.core.format.layout.RetentionPauseRecords;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,11 +10,13 @@ import io.epochstore.core.bucket.SimulatedBuckets;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.format.layout.ClockRecords;
 import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.layout.RetentionPauseRecords;
 import io.epochstore.simulator.SimulatedProcess;
 import io.epochstore.simulator.StoreFault;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -50,7 +50,8 @@ class WrongClockTest {
             SimulatedProcess node = cluster.simulation.startProcess("a");
             Container container = cluster.openContainer(node);
             Writer writer = cluster.createSegment(container, "truck");
-            cluster.await(container.setRetention(writer.segmentId(), new RetentionPolicy(Duration.ofDays(1).toMillis(), 0)));
+            cluster.await(container.setRetention(
+                    writer.segmentId(), new RetentionPolicy(Duration.ofDays(1).toMillis(), 0)));
             cluster.append(container, writer.newAppend(1, "data"));
             cluster.await(container.compactNow());
             cluster.sleepMillis(60_000);
@@ -68,7 +69,9 @@ class WrongClockTest {
             cluster.sleepMillis(60_000);
 
             assertThat(isCorrected).isTrue();
-            assertThat(cluster.await(container.getSegmentInfo(writer.segmentId())).startOffset()).isZero();
+            assertThat(cluster.await(container.getSegmentInfo(writer.segmentId()))
+                            .startOffset())
+                    .isZero();
         });
     }
 
