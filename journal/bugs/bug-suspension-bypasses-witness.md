@@ -6,7 +6,9 @@ Found by an independent model tester. A machine was suspended for 12 s with both
 
 **Fix.** The response to the commit's PUT precedes the request to the witness, and its `Date` shows the suspension. A rise of the store's time by over 2 s between two ticks now counts as a pause. Waiting for a failed reconnection instead would need no clock, but delays every fallback after a lost connection.
 
-**Cost.** If the store's clock steps forward while ZooKeeper is down, commits wait for 4 s.
+**Cost.** If the store's clock steps forward while ZooKeeper is down, commits wait for 4 s, once.
+
+**My first version caused a new bug**, which a model reviewer found on real processes. With one of ten store servers 5 s ahead, the estimate rose again and again, and appends stalled for 17 s without ZooKeeper. Only one rise now counts in each outage (`repeatedRisesOfTheStoreClockDelayTheFallbackOnlyOnce`).
 
 **Remains.** A read asks the witness beside its probe of the store, so its first failure can precede that response. It would also need the loss of the next epoch's record.
 

@@ -34,6 +34,9 @@ final class OutageDetector {
     private boolean batchFailed;
     private boolean previousBatchFailed;
 
+    /** Only one rise counts in an outage, since servers of the store whose clocks differ cause one after another. */
+    private boolean hasStoreClockRisenInOutage;
+
     OutageDetector(Clock clock, LongSupplier storeClock) {
         this.storeClock = storeClock;
         this.clock = clock;
@@ -45,6 +48,7 @@ final class OutageDetector {
         remainingReconnectionTicks = isTickOverdue() ? RECONNECTION_TICKS : Math.max(0, remainingReconnectionTicks - 1);
         tickNanos = clock.nanoTime();
         tickWallMillis = clock.currentTimeMillis();
+        hasStoreClockRisenInOutage = hasFailed() && (hasStoreClockRisenInOutage || hasStoreClockRisen());
         tickStoreMillis = storeClock.getAsLong();
         if (batchRunning && ++silentTickCount >= RESPONSE_TIMEOUT_TICKS) {
             batchFailed = true;
@@ -88,8 +92,12 @@ final class OutageDetector {
     private boolean isTickOverdue() {
         return clock.nanoTime() - tickNanos > MIN_PAUSE.toNanos()
                 || clock.currentTimeMillis() - tickWallMillis > MIN_PAUSE.toMillis()
-                || (tickStoreMillis != Long.MIN_VALUE
-                        && storeClock.getAsLong()
-                                > tickStoreMillis + MIN_PAUSE.toMillis() + ObjectStore.TIME_RESOLUTION_MILLIS);
+                || hasStoreClockRisen();
+    }
+
+    private boolean hasStoreClockRisen() {
+        return !hasStoreClockRisenInOutage
+                && tickStoreMillis != Long.MIN_VALUE
+                && storeClock.getAsLong() > tickStoreMillis + MIN_PAUSE.toMillis() + ObjectStore.TIME_RESOLUTION_MILLIS;
     }
 }

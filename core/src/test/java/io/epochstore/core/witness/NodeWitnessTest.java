@@ -34,12 +34,14 @@ class NodeWitnessTest {
         final NodeWitness ownerNode;
         final ContainerWitness owner;
         final ContainerWitness contender;
+        long storeSkewMillis;
 
         Fixture(Simulation simulation, Environment environment) {
             this.environment = environment;
             scheduler = environment.scheduler();
             ownerProcess = simulation.startProcess("owner");
-            ownerNode = registers.startNode(ownerProcess.getEnvironment(), simulation::getTimeMillis);
+            ownerNode = registers.startNode(
+                    ownerProcess.getEnvironment(), () -> simulation.getTimeMillis() + storeSkewMillis);
             owner = ownerNode.openContainer(CONTAINER_ID);
             contender = registers.startNode(environment).openContainer(CONTAINER_ID);
         }
@@ -221,6 +223,25 @@ class NodeWitnessTest {
             fixture.sleepMillis(200);
 
             assertThat(commit).isCompletedExceptionally();
+        });
+    }
+
+    /** One of the store's servers has a clock that is ahead. */
+    @Test
+    void repeatedRisesOfTheStoreClockDelayTheFallbackOnlyOnce() {
+        runScenario(fixture -> {
+            fixture.recordPosition(fixture.owner, createPosition(1, 1));
+            fixture.registers.setCondition(Condition.REFUSING);
+            fixture.recordPosition(fixture.owner, createPosition(1, 2));
+
+            for (int second = 0; second < 20; second++) {
+                fixture.storeSkewMillis = second % 2 == 0 ? 5000 : 0;
+                CompletableFuture<?> commit = fixture.owner.recordPosition(createPosition(1, 3 + second));
+                fixture.sleepMillis(1000);
+                assertThat(commit.isDone())
+                        .as("the commit of second %s", second)
+                        .isEqualTo(second >= 4);
+            }
         });
     }
 
