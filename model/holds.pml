@@ -1,8 +1,8 @@
 /* Once a hold on a prefix is reported as set, no container removes a byte or ends a grace period, and marking never takes a byte
  * whose grace period has not ended. Each container's log is one atomic state, which fencing.pml justifies. The background jobs read
  * tables that lag behind it. A copy of an earlier release is still in the network.
- * It models SegmentCommand, DiscardCommand, ChangeRulesCommand, GraceSweep, MarkingBatch and RuleClient.
- * A repair can lose the hold of container 0, and an operator sets it again before the release. Removals then are those of retention.
+ * It models StateMachine.checkNotHeld, SegmentCommand, DiscardCommand, ChangeRulesCommand, GraceSweep, MarkingBatch and RuleClient.
+ * A repair can lose the hold of container 0, and an operator sets it again before the release.
  * Each MUTANT_* or UNSAFE_* flag removes one rule and must violate an assertion. */
 
 mtype = { RETAINED, RECOVERABLE, DISCARDED };

@@ -1,5 +1,6 @@
 package io.epochstore.cli;
 
+import io.epochstore.backup.repository.Repository;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.cli.config.BucketSafetyOption;
@@ -83,6 +84,12 @@ final class FormatCommand implements Runnable {
             List<ObjectStore> buckets = stores.getRetryingBuckets();
             List<String> bucketNames = uris.stream().map(StoreUri::toString).toList();
             boolean formatted = buckets.getFirst().exists(ClusterRecord.KEY);
+            for (int index = 0; !formatted && index < buckets.size(); index++) {
+                checkArgument(
+                        Repository.open(buckets.get(index), environment).isEmpty(),
+                        "%s is a backup repository; a cluster needs a bucket or prefix of its own",
+                        bucketNames.get(index));
+            }
             Rereader rereader = Rereader.withBackoff(environment);
             ClusterRecord cluster;
             if (formatted && ifAbsent) {

@@ -1,5 +1,7 @@
 package io.epochstore.cli;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -126,7 +128,7 @@ class BulkCommandEndToEndTest {
     }
 
     @Test
-    void exportsEachNameToAFileOfItsOwn(@TempDir Path parent) {
+    void exportsEachNameToAFileOfItsOwn(@TempDir Path parent) throws IOException {
         Path output = parent.resolve("output");
         String longName = "../" + "ü".repeat(100);
         createSegment("..", "dots");
@@ -149,9 +151,14 @@ class BulkCommandEndToEndTest {
         assertThat(output.resolve("%2E.")).hasContent("dots");
         assertThat(output.resolve("%2E.%2Fa")).hasContent("first");
         assertThat(output.resolve("%2E.%252Fa")).hasContent("second");
+        assertThat(CommandEndToEndTest.runMain(new byte[0], arguments).exitCode()).isZero();
+        Files.writeString(output.resolve("%2E."), "same");
+        Files.writeString(output.resolve("%2E.%2Fa"), "another length");
         CommandResult repeated = CommandEndToEndTest.runMain(new byte[0], arguments);
         assertThat(repeated.exitCode()).isEqualTo(ExitCodes.FAILURE);
-        assertThat(repeated.error()).contains("file exists", "4 segments failed");
+        assertThat(repeated.error()).contains("file exists", "2 segments failed");
+        assertThat(output.resolve("%2E.")).hasContent("same");
+        assertThat(output.toFile().list()).hasSize(4);
     }
 
     @Test

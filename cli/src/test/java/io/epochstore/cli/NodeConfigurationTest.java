@@ -50,6 +50,12 @@ class NodeConfigurationTest {
     }
 
     @Test
+    void skipsBlankLinesOfAVariable() throws IOException {
+        assertThat(loadSettings("insecure: true", Map.of("NODE_GRANT", "a read\r\n \r\n\nb write\n")))
+                .contains("grant = [a read, b write]");
+    }
+
+    @Test
     void namesInvalidVariable() {
         assertThatThrownBy(() -> loadSettings("", Map.of("NODE_PROT", "1")))
                 .hasMessageStartingWith("NODE_PROT: unknown setting 'prot'");
@@ -75,6 +81,8 @@ class NodeConfigurationTest {
             read-memory: 1TiB        | -XX:MaxDirectMemorySize
             grant: a owner           | 'owner' is not one of the roles
             grant: a read trucks/*   | omit the '*'
+            grant: "a admin\\nb read" | several lines
+            grant: a admin b read x/ | several grants
             grant: a read            | no effect without tls-identity
             token-digest: a hunter2  | SHA-256
             tls-ca: ca.pem           | must be set together

@@ -1,5 +1,10 @@
 package io.epochstore.cli;
 
+import io.epochstore.knownbug.KnownBug;
+import io.epochstore.core.api.RuleStore;
+import io.epochstore.objectstore.s3.StoreUri;
+import com.google.common.collect.ObjectArrays;
+import java.util.stream.IntStream;
 import static io.epochstore.cli.RepairEndToEndTest.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -105,6 +110,68 @@ class SelectionEndToEndTest {
                 .contains("\"unmatched\":[]");
         assertThat(runCommand(0, "segment", "erase", "buses/1", "--yes", "--json", server))
                 .contains("\"unmatched\":[{\"name\":\"buses/1\"");
+    }
+
+    @Test
+    void erasureReachesOrNamesARecoveredCopy() {
+        client.createSegment("taxis/1").join();
+        runCommand(0, "segment", "delete", "taxis/1", server);
+        runCommand(0, "segment", "recover", "taxis/1", "--as=copies/1", server);
+
+        String output = runCommand(0, "segment", "erase", "taxis/1", "--yes", server);
+
+        boolean copyRemains = client.listSegments("copies/").findAny().isPresent();
+        KnownBug.expectFailure(
+                "bug-erasure-misses-copies", () -> assertThat(!copyRemains || output.contains("copies/1")).isTrue());
+    }
+
+    @Test
+    void dryRunReportsAHold() {
+        client.createSegment("cars/1").join();
+        client.createSegment("cars/2").join();
+        runCommand(0, "hold", "set", "dry-run", "--segment=cars/1", server);
+
+        assertThat(runCommand(ExitCodes.CONFLICT, "segment", "delete", "--prefix=cars/", "--dry-run", server))
+                .contains("cars/2")
+                .doesNotContain("cars/1");
+        runCommand(0, "hold", "release", "dry-run", server);
+    }
+
+    /** The container of the overlong name refuses its part of the hold. */
+    @Test
+    void holdThatFailedInOneContainerIsNotListedAsComplete() {
+        String refusedName = "x".repeat(300);
+        String[] names = IntStream.range(0, 20).mapToObj(index -> "--segment=bikes/" + index).toArray(String[]::new);
+        String[] arguments = ObjectArrays.concat(new String[] {"hold", "set", "partial", server}, names, String.class);
+        runCommand(0, arguments);
+        assertThat(runCommand(0, "hold", "list", server)).doesNotContain("unfinished");
+
+        runCommand(ExitCodes.OUTCOME_UNKNOWN, ObjectArrays.concat(arguments, "--segment=" + refusedName));
+
+        assertThat(runCommand(ExitCodes.CONFLICT, "hold", "list", server)).contains("PARTIAL", "unfinished");
+        runCommand(0, "hold", "release", "partial", server);
+        runCommand(0, "hold", "list", server);
+    }
+
+    @Test
+    void holdCanReachTheLimitOfRules() {
+        List<SegmentSelector> selectors = IntStream.range(0, RuleStore.MAX_RULE_COUNT - client.getRules().listDefaults().join().size())
+                .mapToObj(index -> SegmentSelector.ofPrefix("limit/" + index))
+                .toList();
+
+        client.getRules().setHold("limit", selectors, "").join();
+
+        assertThat(client.getRules().listHolds().join()).allMatch(hold -> hold.missingContainerIds().isEmpty());
+        client.getRules().releaseHold("limit", selectors).join();
+    }
+
+    @Test
+    void formatRefusesABackupRepository() {
+        StoreUri root = StoreUri.parse(cluster.processes().getStoreUri());
+        StoreUri repository = root.appendPrefix("backups/");
+        runCommand(0, "backup", "create", "--repository=" + repository, "--store=" + root, server);
+
+        runCommand(ExitCodes.INVALID_INPUT, "format", "--store=" + repository, "--containers=2");
     }
 
     @Test

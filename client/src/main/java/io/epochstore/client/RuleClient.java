@@ -1,5 +1,10 @@
 package io.epochstore.client;
 
+import io.epochstore.protocol.v1.ErrorReason;
+import com.google.common.collect.Iterables;
+import java.util.function.Function;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashCode;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -38,7 +43,10 @@ import java.util.function.BiFunction;
  * OutcomeUnknownException} some may lack it, which the listings show: repeat the call.
  */
 public final class RuleClient {
-    private static final int MAX_CHANGES_PER_REQUEST = 256;
+    /** A request has up to 256 changes, one of which may be a marker. */
+    private static final int MAX_KEYS_PER_REQUEST = 255;
+
+    private static final String MARKER_PREFIX = "epochstore-unfinished-hold/";
 
     private static final UnaryMethod<ChangeRulesRequest, ProtectionResponse> CHANGE = UnaryMethod.ofMutation(
                     ProtectionServiceGrpc.getChangeRulesMethod(), ProtectionResponse::getError)
@@ -52,7 +60,8 @@ public final class RuleClient {
     /**
      * A hold on the existing and future segments of {@code selector}.
      *
-     * @param missingContainerIds the containers in which it is not in force, after an interrupted change
+     * @param missingContainerIds the containers in which it is not in force, after an interrupted change. An interrupted
+     *     {@link #setHold} of several selectors also leaves an entry that all containers lack, whose prefix selects no segment
      */
     public record Hold(String holdName, SegmentSelector selector, String reason, List<Integer> missingContainerIds) {}
 
@@ -79,9 +88,45 @@ public final class RuleClient {
      * @param reason at most 255 bytes
      */
     public CompletableFuture<Void> setHold(String holdName, List<SegmentSelector> selectors, String reason) {
-        return changeRules(
-                toHoldKeys(holdName, selectors),
-                (request, key) -> request.addRulesBuilder().setKey(key).setReason(reason));
+        List<RuleKey> keys = toHoldKeys(holdName, selectors);
+        BiConsumer<ChangeRulesRequest.Builder, RuleKey> addHold =
+                (request, key) -> request.addRulesBuilder().setKey(key).setReason(reason);
+        ListMultimap<Integer, ChangeRulesRequest.Builder> requests = createRequests(keys, addHold);
+        if (keys.size() == 1 || requests.size() == 1) {
+            return calls.toCallbackFuture(sendChanges(requests, this::sendRequest, /* hasEarlierEffect= */ false));
+        }
+        // A listing cannot show a selector that no container has received. So each container that gets a part of the hold
+        // keeps a marker until all have committed theirs.
+        RuleKey marker = createMarker(holdName, keys);
+        ListMultimap<Integer, ChangeRulesRequest.Builder> removals = MultimapBuilder.treeKeys().arrayListValues().build();
+        for (int containerId : requests.keySet()) {
+            requests.get(containerId).get(0).addRulesBuilder().setKey(marker)
+                    .setReason("A change of %s segments and prefixes is unfinished; repeat it".formatted(keys.size()));
+            removals.put(containerId, ChangeRulesRequest.newBuilder().setContainerId(containerId).addRemovedKeys(marker));
+        }
+        Function<ChangeRulesRequest.Builder, CompletableFuture<ProtectionResponse>> send = request ->
+                Iterables.getLast(requests.get(request.getContainerId())).equals(request)
+                        ? sendLastRequest(request, marker)
+                        : sendRequest(request);
+        return calls.toCallbackFuture(sendChanges(requests, send, /* hasEarlierEffect= */ false)
+                .thenCompose(unused -> sendChanges(removals, this::sendRequest, /* hasEarlierEffect= */ true)));
+    }
+
+    /** The marker gives way if it alone would exceed the container's limit of rules. */
+    private CompletableFuture<ProtectionResponse> sendLastRequest(ChangeRulesRequest.Builder request, RuleKey marker) {
+        return sendRequest(request).exceptionallyCompose(failure -> {
+            if (!(failure instanceof RequestRefusedException refusal) || refusal.getReason() != ErrorReason.INVALID_ARGUMENT) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            return sendRequest(request.clone()
+                    .clearRules()
+                    .addAllRules(Iterables.filter(request.getRulesList(), rule -> !rule.getKey().equals(marker)))
+                    .addRemovedKeys(marker));
+        });
+    }
+
+    private CompletableFuture<ProtectionResponse> sendRequest(ChangeRulesRequest.Builder request) {
+        return calls.sendRequest(request.getContainerId(), CHANGE, request.build());
     }
 
     /** Removes {@code selectors} from the hold. Each must equal one that was set; any other has no effect. */
@@ -157,22 +202,51 @@ public final class RuleClient {
         return calls.listContainerIds(key.getName(), key.getIsPrefix());
     }
 
+    /** Only a call with the same {@code keys}, in any order, removes the marker. */
+    private static RuleKey createMarker(String holdName, List<RuleKey> keys) {
+        HashCode digest = Hashing.combineUnordered(
+                Lists.transform(keys, key -> Hashing.farmHashFingerprint64().hashBytes(key.toByteArray())));
+        return toKey(holdName, SegmentSelector.ofPrefix(MARKER_PREFIX + digest));
+    }
+
+    private static boolean isMarker(RuleKey key) {
+        return !key.getHoldName().isEmpty() && key.getIsPrefix() && key.getName().startsWith(MARKER_PREFIX);
+    }
+
     private CompletableFuture<Void> changeRules(
+            List<RuleKey> keys, BiConsumer<ChangeRulesRequest.Builder, RuleKey> addChange) {
+        return calls.toCallbackFuture(sendChanges(createRequests(keys, addChange), this::sendRequest, /* hasEarlierEffect= */ false));
+    }
+
+    /** Returns the requests of each container. */
+    private ListMultimap<Integer, ChangeRulesRequest.Builder> createRequests(
             List<RuleKey> keys, BiConsumer<ChangeRulesRequest.Builder, RuleKey> addChange) {
         ListMultimap<Integer, RuleKey> keysByContainer =
                 MultimapBuilder.treeKeys().arrayListValues().build();
         keys.forEach(key -> listContainerIds(key).forEach(containerId -> keysByContainer.put(containerId, key)));
-        NavigableMap<Integer, EpochstoreException> failures = new ConcurrentSkipListMap<>();
-        AtomicBoolean hasEffect = new AtomicBoolean();
-        List<CompletableFuture<Void>> results = new ArrayList<>();
+        ListMultimap<Integer, ChangeRulesRequest.Builder> requests =
+                MultimapBuilder.treeKeys().arrayListValues().build();
         for (int containerId : keysByContainer.keySet()) {
-            // Concurrent requests to one container would outdate each other's version.
-            CompletableFuture<Void> previous = CompletableFuture.completedFuture(null);
-            for (List<RuleKey> batch : Lists.partition(keysByContainer.get(containerId), MAX_CHANGES_PER_REQUEST)) {
+            for (List<RuleKey> batch : Lists.partition(keysByContainer.get(containerId), MAX_KEYS_PER_REQUEST)) {
                 ChangeRulesRequest.Builder request =
                         ChangeRulesRequest.newBuilder().setContainerId(containerId);
                 batch.forEach(key -> addChange.accept(request, key));
-                previous = previous.thenCompose(unused -> calls.sendRequest(containerId, CHANGE, request.build()))
+                requests.put(containerId, request);
+            }
+        }
+        return requests;
+    }
+
+    private CompletableFuture<Void> sendChanges(
+            ListMultimap<Integer, ChangeRulesRequest.Builder> requests, Function<ChangeRulesRequest.Builder, CompletableFuture<ProtectionResponse>> send, boolean hasEarlierEffect) {
+        NavigableMap<Integer, EpochstoreException> failures = new ConcurrentSkipListMap<>();
+        AtomicBoolean hasEffect = new AtomicBoolean(hasEarlierEffect);
+        List<CompletableFuture<Void>> results = new ArrayList<>();
+        for (int containerId : requests.keySet()) {
+            // Concurrent requests to one container would outdate each other's version.
+            CompletableFuture<Void> previous = CompletableFuture.completedFuture(null);
+            for (ChangeRulesRequest.Builder request : requests.get(containerId)) {
+                previous = previous.thenCompose(unused -> send.apply(request))
                         .thenRun(() -> hasEffect.set(true));
             }
             results.add(previous.exceptionally(failure -> {
@@ -180,8 +254,7 @@ public final class RuleClient {
                 return null;
             }));
         }
-        return calls.toCallbackFuture(
-                OwnerCalls.collectResults(results).thenRun(() -> throwIfIncomplete(failures, hasEffect.get())));
+        return OwnerCalls.collectResults(results).thenRun(() -> throwIfIncomplete(failures, hasEffect.get()));
     }
 
     private static void throwIfIncomplete(NavigableMap<Integer, EpochstoreException> failures, boolean hasEffect) {
@@ -230,7 +303,7 @@ public final class RuleClient {
                     .map(entry -> convert.apply(
                             entry.getKey(),
                             listContainerIds(entry.getKey().getKey()).stream()
-                                    .filter(containerId -> !entry.getValue().contains(containerId))
+                                    .filter(containerId -> isMarker(entry.getKey().getKey()) || !entry.getValue().contains(containerId))
                                     .toList()))
                     .toList();
         }));

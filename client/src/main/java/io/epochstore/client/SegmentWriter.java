@@ -39,6 +39,7 @@ public final class SegmentWriter implements AutoCloseable {
     private final AppendPipeline pipeline;
     private final WriterSession session;
     private final WriterRemoval removal;
+    private final boolean ownerAppliesAnnotations;
 
     // Guarded by this.
     private long nextSequence;
@@ -48,7 +49,8 @@ public final class SegmentWriter implements AutoCloseable {
     /** Why an append got no buffer memory. It fails all later appends, but lets the earlier ones finish. */
     private @Nullable RuntimeException admissionFailure;
 
-    SegmentWriter(AppendPipeline pipeline, WriterSession session, WriterRemoval removal, long firstSequence) {
+    SegmentWriter(AppendPipeline pipeline, WriterSession session, WriterRemoval removal, long firstSequence, boolean ownerAppliesAnnotations) {
+        this.ownerAppliesAnnotations = ownerAppliesAnnotations;
         this.pipeline = pipeline;
         this.session = session;
         this.removal = removal;
@@ -128,9 +130,21 @@ public final class SegmentWriter implements AutoCloseable {
         return append(payload, new AppendOptions().setExpectedOffset(expectedOffset));
     }
 
-    /** Appends as {@link #append(ByteString)} does, with an event time, an attribute update or an expected offset. */
+    /**
+     * Appends as {@link #append(ByteString)} does, with an event time, an attribute update or an expected offset.
+     *
+     * @throws RequestRefusedException with {@link ErrorReason#NODE_UNSUITABLE} if the node that opened the writer would ignore the
+     *     event time or the attribute update
+     */
     public CompletableFuture<AppendResult> append(ByteString payload, AppendOptions options) {
-        return reserveAndSubmit(payload, options.getExpectedOffset(), options.toAnnotation());
+        AppendAnnotation annotation = options.toAnnotation();
+        if (!ownerAppliesAnnotations && !annotation.equals(NO_ANNOTATION)) {
+            throw new RequestRefusedException(
+                    ErrorReason.NODE_UNSUITABLE,
+                    "the owner of segment %s has version 0.2.0 or earlier, and ignores event times and attribute updates; upgrade it, and open the writer again"
+                            .formatted(session.segmentId));
+        }
+        return reserveAndSubmit(payload, options.getExpectedOffset(), annotation);
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.epochstore.client;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +28,22 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SegmentWriterTest extends ScriptedClusterFixture {
+    /** A scripted node returns no receipt, like a node of version 0.2.0. */
+    @Test
+    void annotationIsNotSentToANodeThatIgnoresIt() throws Exception {
+        SegmentWriter writer = openWriter(nodeA, SEGMENT_ID);
+
+        for (AppendOptions options : List.of(
+                new AppendOptions().setEventTime(Instant.EPOCH),
+                new AppendOptions().setAttributeUpdate(new AttributeUpdate().put(1, 1, PAYLOAD)))) {
+            assertThatThrownBy(() -> writer.append(PAYLOAD, options)).hasMessageContaining("0.2.0");
+        }
+
+        var result = writer.appendAt(0, PAYLOAD);
+        nodeA.takeAppend().acknowledge(0);
+        assertThat(result.join()).isEqualTo(new AppendResult(1, 0));
+    }
+
     @Test
     void batchesOpensAndAppendsOfManyWriters() throws Exception {
         reconnectClient(createConfig().setLinger(Duration.ofMillis(200)));

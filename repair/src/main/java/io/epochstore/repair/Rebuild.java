@@ -162,6 +162,9 @@ final class Rebuild {
         if (decider.isReleased()) {
             RepairPins.releasePins(context, output);
         } else {
+            if (segments.hasLostOperations()) {
+                output.putCounter(Counter.RULES_UNPROVED, 1);
+            }
             RepairPins.pinEarlierEpochs(context, output, writer.getEpoch());
         }
         return new Result(

@@ -1,5 +1,6 @@
 package io.epochstore.repair;
 
+import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.PinRow;
@@ -33,6 +34,9 @@ final class RepairPins {
     /** Ends the repair's pin and the quarantine. No mark names their objects, so this also requests an audit. */
     static void releasePins(RepairContext context, MetadataBatch rows) {
         findRepairPin(rows).ifPresent(pin -> rows.releasePin(pin.pinId()));
+        if (rows.getCounter(Counter.RULES_UNPROVED) != 0) {
+            rows.putCounter(Counter.RULES_UNPROVED, 0);
+        }
         rows.scanQuarantine().filter(row -> !row.permanent()).toList().forEach(row -> rows.deleteQuarantine(row.key()));
         rows.putAuditState(Auditor.addFullAudit(
                 rows.getAuditState(), context.getEnvironment().random().nextLong()));

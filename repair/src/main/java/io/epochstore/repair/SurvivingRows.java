@@ -136,6 +136,7 @@ final class SurvivingRows {
         if ((rulesVersion > 0 || !isCounterProved(Counter.RULES_VERSION))
                 && tables.findLossCause(Table.RULES.encodeKey()).isPresent()) {
             segments.getSegments().forEach(SegmentDraft::addLostMetadata);
+            output.putCounter(Counter.RULES_UNPROVED, 1);
         }
     }
 

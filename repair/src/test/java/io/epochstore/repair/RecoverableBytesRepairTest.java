@@ -1,5 +1,7 @@
 package io.epochstore.repair;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -105,6 +107,18 @@ class RecoverableBytesRepairTest {
                     .startOffset();
 
             assertThat(startOffset).isZero();
+
+            Container repaired = fixture.owner.container();
+            long laterId = cluster.await(repaired.createSegment("truck-2", RetentionPolicy.KEEP_ALL, 0)).segmentId();
+            for (CompletableFuture<?> removal : List.of(
+                    repaired.truncateSegment(segmentId, 1),
+                    repaired.deleteSegment(laterId),
+                    repaired.getRemovals().discardSegment(segmentId))) {
+                assertThatThrownBy(() -> cluster.await(removal)).hasMessageContaining("may have lost a hold");
+            }
+
+            fixture.commitDecision(new Decision.Release(/* discardsLostAndFound= */ false));
+            cluster.await(fixture.owner.container().deleteSegment(laterId));
         });
     }
 

@@ -1,5 +1,7 @@
 package io.epochstore.cli.client;
 
+import java.util.function.Function;
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstore.cli.client.SegmentCommands.printSegment;
 
@@ -132,7 +134,8 @@ final class BulkCommands {
 
         @Override
         public void run() {
-            selected.useSegments(batch -> {
+            selected.useSegments(all -> {
+                SelectedSegments.Batch batch = confirmation.isDryRun() ? all.omitHeldSegments() : all;
                 String effect = "delete %s segments with %s bytes"
                         .formatted(
                                 batch.segments().size(),
@@ -195,11 +198,15 @@ final class BulkCommands {
             if (shortened.isEmpty() && !confirmation.isDryRun()) {
                 return true;
             }
+            // A confirmation states the bytes that go once the holds end.
+            Function<SegmentInfo, Optional<String>> findHold = confirmation.isDryRun() ? batch.loadHoldNames() : _ -> Optional.empty();
+            shortened.forEach(segment -> findHold.apply(segment).ifPresent(holdName ->
+                    batch.printNote("The limits apply to '%s' only after the release of the hold '%s'".formatted(segment.name(), holdName))));
             long removedBytes = batch
                     .run()
                     .collectResults(
                             "Estimating",
-                            shortened,
+                            shortened.stream().filter(segment -> findHold.apply(segment).isEmpty()).toList(),
                             SegmentInfo::name,
                             segment -> retention.estimateRemovedBytes(batch.client(), segment))
                     .stream()

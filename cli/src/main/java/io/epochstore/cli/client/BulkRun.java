@@ -70,6 +70,10 @@ final class BulkRun {
         }
     }
 
+    void recordRefusal(String name, RuntimeException refusal) {
+        failures.recordFailure(name, refusal);
+    }
+
     /** Returns whether further requests may start. */
     private <R> boolean finishRequest(Request<R> request, Consumer<R> onResult) {
         R result;

@@ -1,5 +1,14 @@
 package io.epochstore.cli.client;
 
+import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.cli.output.CommandFailedException;
+import java.util.ArrayList;
+import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.Routing;
+import io.epochstore.client.RequestRefusedException;
+import io.epochstore.client.RuleClient;
+import java.util.concurrent.CompletionException;
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.cli.config.SegmentSelection;
@@ -34,6 +43,38 @@ final class SelectedSegments {
     /** The selected segments as they were at the start. Requests use their ids, so they affect no segment that replaces one. */
     record Batch(
             CommandSpec command, EpochstoreClient client, BulkRun run, List<SegmentInfo> segments, boolean single) {
+        /** Returns the function that finds a hold on a segment. It finds none if the caller may not list the holds. */
+        Function<SegmentInfo, Optional<String>> loadHoldNames() {
+            try {
+                List<RuleClient.Hold> holds = client.getRules().listHolds().join();
+                return segment -> holds.stream()
+                        .filter(hold -> hold.selector().selects(segment.name())
+                                && !hold.missingContainerIds().contains(Routing.getContainerOfSegment(segment.segmentId())))
+                        .map(RuleClient.Hold::holdName)
+                        .findFirst();
+            } catch (CompletionException failure) {
+                if (failure.getCause() instanceof RequestRefusedException refusal
+                        && refusal.getReason() == ErrorReason.ACCESS_DENIED) {
+                    printNote("Legal holds are not considered, since listing them needs the role admin on the cluster");
+                    return _ -> Optional.empty();
+                }
+                throw failure;
+            }
+        }
+
+        /** Returns the segments that no hold selects, and records the refusal that a removal of each other one would get. */
+        Batch omitHeldSegments() {
+            Function<SegmentInfo, Optional<String>> findHold = loadHoldNames();
+            List<SegmentInfo> removable = new ArrayList<>();
+            for (SegmentInfo segment : segments) {
+                findHold.apply(segment).ifPresentOrElse(
+                        holdName -> run.recordRefusal(segment.name(), new CommandFailedException(
+                                ExitCodes.CONFLICT, "segment '%s' is under the hold '%s'".formatted(segment.name(), holdName))),
+                        () -> removable.add(segment));
+            }
+            return new Batch(command, client, run, removable, single);
+        }
+
         <R> void sendRequests(String activity, Function<SegmentInfo, CompletableFuture<R>> send, Consumer<R> onResult) {
             run.sendRequests(activity, segments, SegmentInfo::name, send, onResult);
         }

@@ -40,6 +40,9 @@ public final class CredentialOptions {
     }
 
     public ChannelCredentials loadCredentials() {
+        checkNotEmpty(authorityFile, "--tls-ca or EPOCHSTORE_TLS_CA");
+        checkNotEmpty(identityFile, "--tls-identity or EPOCHSTORE_TLS_IDENTITY");
+        checkNotEmpty(tokenFile, "--token-file or EPOCHSTORE_TOKEN_FILE");
         if (authorityFile == null) {
             checkArgument(
                     identityFile == null && tokenFile == null, "--tls-identity and --token-file require --tls-ca");
@@ -56,5 +59,9 @@ public final class CredentialOptions {
             throw new IllegalArgumentException("cannot read " + unreadable.getMessage(), unreadable);
         }
         throw new IllegalArgumentException("--tls-ca requires --tls-identity or --token-file");
+    }
+
+    private static void checkNotEmpty(@Nullable Path file, String origin) {
+        checkArgument(file == null || !file.toString().isEmpty(), "%s is empty; expected a file", origin);
     }
 }

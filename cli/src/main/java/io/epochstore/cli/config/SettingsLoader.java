@@ -71,8 +71,7 @@ public final class SettingsLoader {
                 String key = variable.substring(prefix.length())
                         .toLowerCase(Locale.ROOT)
                         .replace('_', '-');
-                Splitter.on('\n')
-                        .trimResults()
+                Splitter.onPattern("\\s*\\n\\s*")
                         .split(text.strip())
                         .forEach(value -> settings.add(new Setting(key, value, variable)));
             }

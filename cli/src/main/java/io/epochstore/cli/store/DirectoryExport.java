@@ -128,15 +128,16 @@ final class DirectoryExport {
         } catch (ContainerException | CorruptObjectException failure) {
             failures.recordFailure(name, failure);
         } catch (FileAlreadyExistsException failure) {
-            failures.recordFailure(name, new IOException("file exists: " + failure.getFile(), failure));
+            failures.recordFailure(name, new IOException("file exists with other content: " + failure.getFile(), failure));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure.getMessage(), failure);
         }
     }
 
-    /** {@code file} appears only when it is complete, so a repeated export finds the segments that an interrupted one has left. */
+    /** {@code file} appears only when it is complete. If it exists, as in a repeated export, it must have the same bytes. */
     private void writeFile(StoredSegment source, long length, Path file, Path partialFile) throws IOException {
-        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+        boolean exists = Files.exists(file, LinkOption.NOFOLLOW_LINKS);
+        if (exists && (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS) || Files.size(file) != length)) {
             throw new FileAlreadyExistsException(file.toString());
         }
         Files.deleteIfExists(partialFile);
@@ -147,6 +148,14 @@ final class DirectoryExport {
         } finally {
             freeBytes.release(bufferedBytes);
         }
-        Files.move(partialFile, file);
+        if (!exists) {
+            Files.move(partialFile, file);
+            return;
+        }
+        boolean isEqual = Files.mismatch(partialFile, file) < 0;
+        Files.delete(partialFile);
+        if (!isEqual) {
+            throw new FileAlreadyExistsException(file.toString());
+        }
     }
 }

@@ -1,5 +1,7 @@
 package io.epochstore.cli.kafka;
 
+import org.apache.kafka.common.protocol.ApiMessage;
+import io.epochstore.kafka.wire.SupportedApi;
 import static io.epochstore.cli.kafka.KafkaClients.createRecord;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -79,7 +81,7 @@ class KafkaSecurityTest {
         Files.writeString(credentials.getNodeConfigFile(), """
                 max-connections: %d
                 token-digest: [reader %s]
-                grant: [admin admin, gateway write, operator admin kafka/, writer write kafka/trucks, reader read kafka/trucks, reader read kafka/@reports-]
+                grant: [admin admin, gateway write, operator admin kafka/, auditor admin kafka/, writer write kafka/trucks, reader read kafka/trucks, reader read kafka/@reports-]
                 """.formatted(
                         MAX_CONNECTIONS, Hashing.sha256().hashString(TOKEN, UTF_8)));
         cluster = LocalCluster.start(ClusterSpec.of(directory, new StoreSpec.Emulated("none", false), 2, 4)
@@ -230,12 +232,7 @@ class KafkaSecurityTest {
             operator.produceRecords(List.of(new TopicPartition("automatic", 0)), 1);
         }
 
-        var log = new StringBuilder();
-        try (Stream<Path> files = Files.list(cluster.getLogDirectory())) {
-            for (Path file : files.toList()) {
-                log.append(Files.readString(file));
-            }
-        }
+        String log = readLogs();
         for (String line : List.of(
                 "CreateTopics request=.*" + topic,
                 "Metadata request=.*automatic",
@@ -253,6 +250,68 @@ class KafkaSecurityTest {
             assertThat(log).containsPattern("AuditLog .*principal=\"operator\" .*method=Kafka/" + line);
         }
         assertThat(log).doesNotContain("manual " + topic + ":0=5");
+    }
+
+    @Test
+    void everyApiFollowsItsRule() throws Exception {
+        List<TopicPartition> partitions = List.of(new TopicPartition(KafkaApiRule.TOPIC, 0));
+        operator.produceRecords(partitions, 1);
+        var config = new ClientConfig(cluster.getNodeAddresses())
+                .setCredentials(ClientCredentials.ofCertificate(
+                        credentials.getAuthorityFile(), credentials.issueIdentity("admin")));
+        SocketFactory strangerSockets = createTlsContext("writer").getSocketFactory();
+        SocketFactory auditorSockets = createTlsContext("auditor").getSocketFactory();
+        try (EpochstoreClient client = EpochstoreClient.connect(config)) {
+            String prefix = "kafka/" + KafkaApiRule.TOPIC + "/";
+            long segmentId = client.listSegments(prefix).findFirst().orElseThrow().segmentId();
+            client.getRules().setHold("rules", List.of(SegmentSelector.ofPrefix(prefix)), "").join();
+            operator.commitOffset(KafkaApiRule.GROUP, partitions.getFirst(), 1);
+            for (SupportedApi api : SupportedApi.values()) {
+                KafkaApiRule rule = KafkaApiRule.forApi(api);
+                if (rule.access() == KafkaApiRule.Access.HANDSHAKE) {
+                    continue;
+                }
+                assertThat(rule.request().apiKey()).isEqualTo(api.getId());
+                assertThat(callAllNodes(strangerSockets, rule.request())).as("%s", api).allSatisfy(response -> {
+                    if (rule.access() == KafkaApiRule.Access.OMITTED) {
+                        assertThat(response).doesNotContain(KafkaApiRule.TOPIC, KafkaApiRule.GROUP);
+                    } else {
+                        Errors error = rule.access() == KafkaApiRule.Access.TOPIC_DENIED
+                                ? Errors.TOPIC_AUTHORIZATION_FAILED
+                                : Errors.GROUP_AUTHORIZATION_FAILED;
+                        assertThat(response).contains("errorCode=" + error.code());
+                    }
+                });
+
+                var _ = callAllNodes(auditorSockets, rule.request());
+
+                assertThat(Pattern.compile("principal=\"auditor\" .*method=Kafka/" + api.getName() + " request=")
+                                .matcher(readLogs()).find())
+                        .as("%s is audited", api)
+                        .isEqualTo(rule.isAudited());
+                assertThat(client.getSegmentInfo(segmentId).join().startOffset()).isZero();
+            }
+        }
+    }
+
+    private static List<String> callAllNodes(SocketFactory sockets, ApiMessage request) throws IOException {
+        List<String> responses = new ArrayList<>();
+        for (String address : cluster.getNodeAddresses()) {
+            try (var connection = RawKafkaConnection.connect(address, sockets)) {
+                responses.add(connection.callApi(request).toString());
+            }
+        }
+        return responses;
+    }
+
+    private static String readLogs() throws IOException {
+        var log = new StringBuilder();
+        try (Stream<Path> files = Files.list(cluster.getLogDirectory())) {
+            for (Path file : files.toList()) {
+                log.append(Files.readString(file));
+            }
+        }
+        return log.toString();
     }
 
     /** A node would act on a changed entry with its own rights, for example by deleting the topic. */

@@ -1,5 +1,7 @@
 package io.epochstore.cli.kafka;
 
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.net.HostAndPort;
@@ -181,6 +183,21 @@ final class RawKafkaConnection implements AutoCloseable {
                 .partitions()
                 .getFirst()
                 .errorCode());
+    }
+
+    /** Sends {@code request} in the newest version that the node supports, and returns the response. */
+    ApiMessage callApi(ApiMessage request) throws IOException {
+        short firstVersion = 0;
+        sendBytes(encodeRequest(new ApiVersionsRequestData(), firstVersion));
+        short version = new ApiVersionsResponseData(receiveResponse(ApiKeys.API_VERSIONS, firstVersion), firstVersion)
+                .apiKeys()
+                .find(request.apiKey())
+                .maxVersion();
+        sendBytes(encodeRequest(request, version));
+        ApiKeys api = ApiKeys.forId(request.apiKey());
+        ApiMessage response = api.messageType.newResponse();
+        response.read(receiveResponse(api, version), version);
+        return response;
     }
 
     /** Returns the body of the next response. */

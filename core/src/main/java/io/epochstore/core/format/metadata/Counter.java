@@ -23,7 +23,9 @@ public enum Counter {
     /** The segment id below which the retention queue is complete. */
     RETENTION_BACKFILL(20),
     /** The version of the rules, or 0 if there has never been one. */
-    RULES_VERSION(68);
+    RULES_VERSION(68),
+    /** 1 from a repair that may have lost a rule until its release. */
+    RULES_UNPROVED(69);
 
     /** The code of the rows that map the end of a suspect interval of commit times to its start. */
     public static final int SUSPECT_INTERVAL_CODE = 12;

@@ -1,5 +1,6 @@
 package io.epochstore.core.state.segment;
 
+import io.epochstore.core.format.metadata.PinRow;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -47,7 +48,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     }
 
     /** The container-wide values that the log advances. */
-    public record Counters(long nextSerial, long lastCommitTimeMillis) {}
+    public record Counters(long nextSerial, long lastCommitTimeMillis, boolean mayLackHold) {}
 
     /** One segment's part of a live log chunk. */
     public record Section(LiveChunk chunk, SegmentOperations operations) {}
@@ -238,6 +239,12 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         return new RuleSet(changes.getLast().version(), rules);
     }
 
+    /** Constant within an epoch. A restore copies the counter, but not the pin whose release would clear it. */
+    private boolean mayLackHold() {
+        return tables.getCounter(Counter.RULES_UNPROVED) != 0
+                && tables.scanPins().anyMatch(pin -> pin.holder() == PinRow.Holder.REPAIR && !pin.released());
+    }
+
     public Counters loadCounters() {
         long nextSerial = Math.max(1, tables.getCounter(Counter.NEXT_SERIAL));
         long lastCommitTimeMillis = tables.getCounter(Counter.LAST_COMMIT_TIME);
@@ -253,6 +260,6 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
                 }
             }
         }
-        return new Counters(nextSerial, lastCommitTimeMillis);
+        return new Counters(nextSerial, lastCommitTimeMillis, mayLackHold());
     }
 }

@@ -56,7 +56,7 @@ public final class DiscardCommand extends Command<Boolean> {
         }
         segment.checkAccess(getScope());
         Rejections.checkNotSuspended(segment);
-        Rejections.checkNotHeld(segment.getName(), machine.getRules());
+        machine.checkNotHeld(segment);
         if (!segment.getGrace().isEmpty()) {
             machine.changeSegment(segment, new LogOperation.EndGrace(segmentId, offset), serial);
         }

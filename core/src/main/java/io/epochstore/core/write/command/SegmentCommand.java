@@ -62,7 +62,7 @@ public final class SegmentCommand extends Command<SegmentInfo> {
                 (segment, machine) -> {
                     List<LogOperation> operations = planner.planOperations(segment, machine);
                     if (!operations.isEmpty()) {
-                        Rejections.checkNotHeld(segment.getName(), machine.getRules());
+                        machine.checkNotHeld(segment);
                     }
                     return operations;
                 });

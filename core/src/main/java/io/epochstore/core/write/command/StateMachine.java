@@ -47,6 +47,7 @@ final class StateMachine {
     private long nextSerial;
 
     private boolean lossLogged;
+    private boolean mayLackHold;
 
     StateMachine(
             GroupCommit log,
@@ -79,6 +80,7 @@ final class StateMachine {
     void installCounters(Snapshot.Counters counters) {
         nextSerial = Math.max(nextSerial, counters.nextSerial());
         log.advanceCommitTime(counters.lastCommitTimeMillis());
+        mayLackHold = counters.mayLackHold();
     }
 
     SegmentState requireSegment(long segmentId) {
@@ -128,6 +130,17 @@ final class StateMachine {
     void changeRules(List<LogOperation.ChangeRule> changes, long commandSerial) {
         rows.rules.applyChanges(changes, commandSerial);
         changes.forEach(log::addOperation);
+    }
+
+    /** Guards every removal of bytes, and needs the pinned rules. Nodes must still truncate internal segments after a repair. */
+    void checkNotHeld(SegmentState segment) {
+        Rejections.checkNotHeld(segment.getName(), getRules());
+        if (mayLackHold && !segment.getName().startsWith(NameScope.INTERNAL_PREFIX)) {
+            throw new ContainerException(
+                    ErrorCode.SEGMENT_HELD,
+                    "a repair of container %d may have lost a hold on segment '%s'; check 'epochstore hold list', and run 'epochstore repair release'"
+                            .formatted(containerId, segment.getName()));
+        }
     }
 
     long getEpoch() {

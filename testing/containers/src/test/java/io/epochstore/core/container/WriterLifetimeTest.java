@@ -1,5 +1,6 @@
 package io.epochstore.core.container;
 
+import io.epochstore.knownbug.KnownBug;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,6 +60,20 @@ class WriterLifetimeTest {
             }
             assertThat(cluster.append(container, writer.newAppend(2, "two"))).isEqualTo(3);
             assertThat(cluster.readAll(container, writer)).isEqualTo("onetwo");
+        });
+    }
+
+    @Test
+    void appendBehindAMismatchedResendIsNotStored() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "one"));
+
+            cluster.await(container.append(List.of(writer.newAppend(1, "other"), writer.newAppend(2, "two")), () -> {}));
+
+            String stored = cluster.readAll(container, writer);
+            KnownBug.expectFailure("bug-api-steps-omit-resend-rule", () -> assertThat(stored).isEqualTo("one"));
         });
     }
 
