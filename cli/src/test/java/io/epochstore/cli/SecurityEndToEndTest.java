@@ -391,6 +391,25 @@ class SecurityEndToEndTest {
         assertThat(sendHttpRequest("/readyz", null, null).statusCode()).isEqualTo(200);
     }
 
+    @Test
+    void httpRefusalsAreCounted() throws Exception {
+        double unauthenticatedCount = countRefusals("UNAUTHENTICATED");
+        double deniedCount = countRefusals("PERMISSION_DENIED");
+
+        assertThat(sendHttpRequest("/", null, "invalid").statusCode()).isEqualTo(401);
+        assertThat(sendHttpRequest("/", "writer", null).statusCode()).isEqualTo(403);
+
+        assertThat(countRefusals("UNAUTHENTICATED")).isGreaterThan(unauthenticatedCount);
+        assertThat(countRefusals("PERMISSION_DENIED")).isGreaterThan(deniedCount);
+    }
+
+    private static double countRefusals(String status) throws Exception {
+        return sendHttpRequest("/metrics", null, SCRAPE_TOKEN).body().lines()
+                .filter(line -> line.startsWith("epochstore_access_refusals_total") && line.contains(status))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                .sum();
+    }
+
     /** Presents the certificate of {@code principal} and sends {@code token}, each unless it is null. */
     private static HttpResponse<String> sendHttpRequest(String path, String principal, String token) throws Exception {
         TlsIdentity identity = TlsIdentity.load(

@@ -68,6 +68,7 @@ public final class Node implements AutoCloseable {
 
         var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         server.registerMetrics(registry);
+        httpListener.setRefusalRecorder(server::recordRefusal);
         var platform = new NodePlatform(
                 environment,
                 SystemEnvironment.create(agentThread),

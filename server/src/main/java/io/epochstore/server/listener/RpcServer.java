@@ -1,5 +1,7 @@
 package io.epochstore.server.listener;
 
+import org.jspecify.annotations.Nullable;
+import java.net.SocketAddress;
 import com.google.common.base.Throwables;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.protocol.ProtocolLimits;
@@ -117,6 +119,11 @@ public final class RpcServer implements AutoCloseable {
         frameMethods.addAll(methods);
         services.forEach(service -> registry.addService(guardCalls(service)));
         startListening();
+    }
+
+    /** Logs and counts a request that another listener of the node has refused for its credentials. */
+    public void recordRefusal(boolean isAuthenticated, String requestName, @Nullable SocketAddress remoteAddress, String reason) {
+        (isAuthenticated ? gateway.getDeniedCalls() : gateway.getUnauthenticatedCalls()).recordRefusal(requestName, remoteAddress, reason);
     }
 
     public void registerMetrics(MeterRegistry meters) {

@@ -1,5 +1,7 @@
 package io.epochstore.server.monitoring;
 
+import org.jspecify.annotations.Nullable;
+import java.net.SocketAddress;
 import com.google.common.net.HostAndPort;
 import io.epochstore.server.listener.ConnectionLimiter;
 import io.epochstore.server.security.ListenerSecurity;
@@ -41,6 +43,14 @@ public final class HttpListener implements AutoCloseable {
 
     private volatile Map<String, Endpoint> endpoints = Map.of();
 
+    private volatile RefusalRecorder refusals = (_, _, _, _) -> {};
+
+    /** Records a request that was refused for its credentials. */
+    @FunctionalInterface
+    public interface RefusalRecorder {
+        void recordRefusal(boolean isAuthenticated, String requestName, @Nullable SocketAddress remoteAddress, String reason);
+    }
+
     /** Binds {@code address}. Connections stay in the accept queue until the endpoints start. */
     public HttpListener(InetSocketAddress address, ListenerSecurity security, int maxConnections) {
         this.security = security;
@@ -66,6 +76,11 @@ public final class HttpListener implements AutoCloseable {
                     new IOException(binding.cause()));
         }
         this.serverChannel = binding.channel();
+    }
+
+    /** Call it before the endpoints start. */
+    public void setRefusalRecorder(RefusalRecorder refusals) {
+        this.refusals = refusals;
     }
 
     /** Returns the URL of the status page, on the host of the node's {@code advertisedAddress}. */
@@ -109,7 +124,7 @@ public final class HttpListener implements AutoCloseable {
                             TimeUnit.SECONDS);
             channel.closeFuture().addListener(_ -> timeout.cancel(false));
             tlsContext.ifPresent(context -> channel.pipeline().addLast(context.newHandler(channel.alloc())));
-            channel.pipeline().addLast(new HttpServerCodec(), new HttpRequestHandler(endpoints, security));
+            channel.pipeline().addLast(new HttpServerCodec(), new HttpRequestHandler(endpoints, security, refusals));
         }
     }
 }

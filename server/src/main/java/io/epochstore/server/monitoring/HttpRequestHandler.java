@@ -34,10 +34,12 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpRequest> 
 
     private final Map<String, Endpoint> endpoints;
     private final ListenerSecurity security;
+    private final HttpListener.RefusalRecorder refusals;
 
     private boolean requestReceived;
 
-    HttpRequestHandler(Map<String, Endpoint> endpoints, ListenerSecurity security) {
+    HttpRequestHandler(Map<String, Endpoint> endpoints, ListenerSecurity security, HttpListener.RefusalRecorder refusals) {
+        this.refusals = refusals;
         this.endpoints = endpoints;
         this.security = security;
     }
@@ -81,13 +83,12 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpRequest> 
             Optional<Caller> caller = security.authenticateCaller(
                     tls == null ? null : tls.engine().getSession(),
                     request.headers().get(HttpHeaderNames.AUTHORIZATION));
-            if (caller.isEmpty()) {
-                return refuseRequest(
-                        HttpResponseStatus.UNAUTHORIZED, "a valid token or client certificate is required");
-            }
-            if (!caller.get().hasClusterPermission(Permission.READ)) {
-                return refuseRequest(
-                        HttpResponseStatus.FORBIDDEN, "the role read or admin without a prefix is required");
+            if (caller.filter(known -> known.hasClusterPermission(Permission.READ)).isEmpty()) {
+                String reason = caller.isEmpty()
+                        ? "a valid token or client certificate is required"
+                        : "the role read or admin without a prefix is required";
+                refusals.recordRefusal(caller.isPresent(), "an HTTP request", context.channel().remoteAddress(), reason);
+                return refuseRequest(caller.isEmpty() ? HttpResponseStatus.UNAUTHORIZED : HttpResponseStatus.FORBIDDEN, reason);
             }
         }
         return endpoint.handler().get();
