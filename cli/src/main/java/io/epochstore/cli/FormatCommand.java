@@ -1,8 +1,8 @@
 package io.epochstore.cli;
 
-import io.epochstore.backup.repository.Repository;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstore.backup.repository.Repository;
 import io.epochstore.cli.config.BucketSafetyOption;
 import io.epochstore.cli.config.Quantities;
 import io.epochstore.cli.config.StoreOption;

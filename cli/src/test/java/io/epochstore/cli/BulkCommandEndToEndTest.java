@@ -1,7 +1,5 @@
 package io.epochstore.cli;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +12,8 @@ import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentWriter;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.protocol.Routing;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -151,7 +151,8 @@ class BulkCommandEndToEndTest {
         assertThat(output.resolve("%2E.")).hasContent("dots");
         assertThat(output.resolve("%2E.%2Fa")).hasContent("first");
         assertThat(output.resolve("%2E.%252Fa")).hasContent("second");
-        assertThat(CommandEndToEndTest.runMain(new byte[0], arguments).exitCode()).isZero();
+        assertThat(CommandEndToEndTest.runMain(new byte[0], arguments).exitCode())
+                .isZero();
         Files.writeString(output.resolve("%2E."), "same");
         Files.writeString(output.resolve("%2E.%2Fa"), "another length");
         CommandResult repeated = CommandEndToEndTest.runMain(new byte[0], arguments);

@@ -404,7 +404,9 @@ class SecurityEndToEndTest {
     }
 
     private static double countRefusals(String status) throws Exception {
-        return sendHttpRequest("/metrics", null, SCRAPE_TOKEN).body().lines()
+        return sendHttpRequest("/metrics", null, SCRAPE_TOKEN)
+                .body()
+                .lines()
                 .filter(line -> line.startsWith("epochstore_access_refusals_total") && line.contains(status))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
                 .sum();

@@ -1,23 +1,23 @@
 package io.epochstore.cli;
 
-import io.epochstore.knownbug.KnownBug;
-import io.epochstore.core.api.RuleStore;
-import io.epochstore.objectstore.s3.StoreUri;
-import com.google.common.collect.ObjectArrays;
-import java.util.stream.IntStream;
 import static io.epochstore.cli.RepairEndToEndTest.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentSelector;
 import io.epochstore.core.api.NameScope;
+import io.epochstore.core.api.RuleStore;
 import io.epochstore.core.api.SegmentRule;
+import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.s3.StoreUri;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -122,7 +122,8 @@ class SelectionEndToEndTest {
 
         boolean copyRemains = client.listSegments("copies/").findAny().isPresent();
         KnownBug.expectFailure(
-                "bug-erasure-misses-copies", () -> assertThat(!copyRemains || output.contains("copies/1")).isTrue());
+                "bug-erasure-misses-copies",
+                () -> assertThat(!copyRemains || output.contains("copies/1")).isTrue());
     }
 
     @Test
@@ -141,7 +142,9 @@ class SelectionEndToEndTest {
     @Test
     void holdThatFailedInOneContainerIsNotListedAsComplete() {
         String refusedName = "x".repeat(300);
-        String[] names = IntStream.range(0, 20).mapToObj(index -> "--segment=bikes/" + index).toArray(String[]::new);
+        String[] names = IntStream.range(0, 20)
+                .mapToObj(index -> "--segment=bikes/" + index)
+                .toArray(String[]::new);
         String[] arguments = ObjectArrays.concat(new String[] {"hold", "set", "partial", server}, names, String.class);
         runCommand(0, arguments);
         assertThat(runCommand(0, "hold", "list", server)).doesNotContain("unfinished");
@@ -155,13 +158,17 @@ class SelectionEndToEndTest {
 
     @Test
     void holdCanReachTheLimitOfRules() {
-        List<SegmentSelector> selectors = IntStream.range(0, RuleStore.MAX_RULE_COUNT - client.getRules().listDefaults().join().size())
+        List<SegmentSelector> selectors = IntStream.range(
+                        0,
+                        RuleStore.MAX_RULE_COUNT
+                                - client.getRules().listDefaults().join().size())
                 .mapToObj(index -> SegmentSelector.ofPrefix("limit/" + index))
                 .toList();
 
         client.getRules().setHold("limit", selectors, "").join();
 
-        assertThat(client.getRules().listHolds().join()).allMatch(hold -> hold.missingContainerIds().isEmpty());
+        assertThat(client.getRules().listHolds().join())
+                .allMatch(hold -> hold.missingContainerIds().isEmpty());
         client.getRules().releaseHold("limit", selectors).join();
     }
 

@@ -516,8 +516,12 @@ public final class EpochstoreClient implements AutoCloseable {
                     }
                     var session = new WriterSession(appendPipeline, segmentId, writerId, opened, firstSequence);
                     var removal = new WriterRemoval(dispatcher, locateSegment(segmentId), session, idExposed);
-                    // Exactly the nodes that know annotations return receipts, and a container never returns to an older node.
-                    boolean ownerAppliesAnnotations = !routes.getRouteOfSegment(segmentId).getReceipts().getReceipts().isEmpty();
+                    // Exactly the nodes that know annotations return receipts, and a container never returns to an
+                    // older node.
+                    boolean ownerAppliesAnnotations = !routes.getRouteOfSegment(segmentId)
+                            .getReceipts()
+                            .getReceipts()
+                            .isEmpty();
                     return new SegmentWriter(appendPipeline, session, removal, firstSequence, ownerAppliesAnnotations);
                 }));
     }

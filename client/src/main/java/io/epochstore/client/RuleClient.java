@@ -1,20 +1,19 @@
 package io.epochstore.client;
 
-import io.epochstore.protocol.v1.ErrorReason;
-import com.google.common.collect.Iterables;
-import java.util.function.Function;
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashCode;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.epochstore.client.call.UnaryMethod;
 import io.epochstore.client.call.VersionCheck;
 import io.epochstore.client.route.OwnerCalls;
 import io.epochstore.protocol.v1.ChangeRulesRequest;
+import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ListRulesRequest;
 import io.epochstore.protocol.v1.ListRulesResponse;
 import io.epochstore.protocol.v1.ProtectionResponse;
@@ -35,6 +34,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * Manages legal holds and the defaults of prefixes. Thread-safe. Its futures behave like those of {@link EpochstoreClient}.
@@ -95,14 +95,21 @@ public final class RuleClient {
         if (keys.size() == 1 || requests.size() == 1) {
             return calls.toCallbackFuture(sendChanges(requests, this::sendRequest, /* hasEarlierEffect= */ false));
         }
-        // A listing cannot show a selector that no container has received. So each container that gets a part of the hold
+        // A listing cannot show a selector that no container has received. So each container that gets a part of the
+        // hold
         // keeps a marker until all have committed theirs.
         RuleKey marker = createMarker(holdName, keys);
-        ListMultimap<Integer, ChangeRulesRequest.Builder> removals = MultimapBuilder.treeKeys().arrayListValues().build();
+        ListMultimap<Integer, ChangeRulesRequest.Builder> removals =
+                MultimapBuilder.treeKeys().arrayListValues().build();
         for (int containerId : requests.keySet()) {
-            requests.get(containerId).get(0).addRulesBuilder().setKey(marker)
+            requests.get(containerId)
+                    .get(0)
+                    .addRulesBuilder()
+                    .setKey(marker)
                     .setReason("A change of %s segments and prefixes is unfinished; repeat it".formatted(keys.size()));
-            removals.put(containerId, ChangeRulesRequest.newBuilder().setContainerId(containerId).addRemovedKeys(marker));
+            removals.put(
+                    containerId,
+                    ChangeRulesRequest.newBuilder().setContainerId(containerId).addRemovedKeys(marker));
         }
         Function<ChangeRulesRequest.Builder, CompletableFuture<ProtectionResponse>> send = request ->
                 Iterables.getLast(requests.get(request.getContainerId())).equals(request)
@@ -115,12 +122,14 @@ public final class RuleClient {
     /** The marker gives way if it alone would exceed the container's limit of rules. */
     private CompletableFuture<ProtectionResponse> sendLastRequest(ChangeRulesRequest.Builder request, RuleKey marker) {
         return sendRequest(request).exceptionallyCompose(failure -> {
-            if (!(failure instanceof RequestRefusedException refusal) || refusal.getReason() != ErrorReason.INVALID_ARGUMENT) {
+            if (!(failure instanceof RequestRefusedException refusal)
+                    || refusal.getReason() != ErrorReason.INVALID_ARGUMENT) {
                 return CompletableFuture.failedFuture(failure);
             }
             return sendRequest(request.clone()
                     .clearRules()
-                    .addAllRules(Iterables.filter(request.getRulesList(), rule -> !rule.getKey().equals(marker)))
+                    .addAllRules(Iterables.filter(
+                            request.getRulesList(), rule -> !rule.getKey().equals(marker)))
                     .addRemovedKeys(marker));
         });
     }
@@ -210,12 +219,15 @@ public final class RuleClient {
     }
 
     private static boolean isMarker(RuleKey key) {
-        return !key.getHoldName().isEmpty() && key.getIsPrefix() && key.getName().startsWith(MARKER_PREFIX);
+        return !key.getHoldName().isEmpty()
+                && key.getIsPrefix()
+                && key.getName().startsWith(MARKER_PREFIX);
     }
 
     private CompletableFuture<Void> changeRules(
             List<RuleKey> keys, BiConsumer<ChangeRulesRequest.Builder, RuleKey> addChange) {
-        return calls.toCallbackFuture(sendChanges(createRequests(keys, addChange), this::sendRequest, /* hasEarlierEffect= */ false));
+        return calls.toCallbackFuture(
+                sendChanges(createRequests(keys, addChange), this::sendRequest, /* hasEarlierEffect= */ false));
     }
 
     /** Returns the requests of each container. */
@@ -238,7 +250,9 @@ public final class RuleClient {
     }
 
     private CompletableFuture<Void> sendChanges(
-            ListMultimap<Integer, ChangeRulesRequest.Builder> requests, Function<ChangeRulesRequest.Builder, CompletableFuture<ProtectionResponse>> send, boolean hasEarlierEffect) {
+            ListMultimap<Integer, ChangeRulesRequest.Builder> requests,
+            Function<ChangeRulesRequest.Builder, CompletableFuture<ProtectionResponse>> send,
+            boolean hasEarlierEffect) {
         NavigableMap<Integer, EpochstoreException> failures = new ConcurrentSkipListMap<>();
         AtomicBoolean hasEffect = new AtomicBoolean(hasEarlierEffect);
         List<CompletableFuture<Void>> results = new ArrayList<>();
@@ -246,8 +260,7 @@ public final class RuleClient {
             // Concurrent requests to one container would outdate each other's version.
             CompletableFuture<Void> previous = CompletableFuture.completedFuture(null);
             for (ChangeRulesRequest.Builder request : requests.get(containerId)) {
-                previous = previous.thenCompose(unused -> send.apply(request))
-                        .thenRun(() -> hasEffect.set(true));
+                previous = previous.thenCompose(unused -> send.apply(request)).thenRun(() -> hasEffect.set(true));
             }
             results.add(previous.exceptionally(failure -> {
                 failures.put(containerId, (EpochstoreException) requireNonNull(failure.getCause()));
@@ -303,7 +316,9 @@ public final class RuleClient {
                     .map(entry -> convert.apply(
                             entry.getKey(),
                             listContainerIds(entry.getKey().getKey()).stream()
-                                    .filter(containerId -> isMarker(entry.getKey().getKey()) || !entry.getValue().contains(containerId))
+                                    .filter(containerId ->
+                                            isMarker(entry.getKey().getKey())
+                                                    || !entry.getValue().contains(containerId))
                                     .toList()))
                     .toList();
         }));

@@ -49,7 +49,12 @@ public final class SegmentWriter implements AutoCloseable {
     /** Why an append got no buffer memory. It fails all later appends, but lets the earlier ones finish. */
     private @Nullable RuntimeException admissionFailure;
 
-    SegmentWriter(AppendPipeline pipeline, WriterSession session, WriterRemoval removal, long firstSequence, boolean ownerAppliesAnnotations) {
+    SegmentWriter(
+            AppendPipeline pipeline,
+            WriterSession session,
+            WriterRemoval removal,
+            long firstSequence,
+            boolean ownerAppliesAnnotations) {
         this.ownerAppliesAnnotations = ownerAppliesAnnotations;
         this.pipeline = pipeline;
         this.session = session;

@@ -1,10 +1,9 @@
 package io.epochstore.repair;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -109,7 +109,8 @@ class RecoverableBytesRepairTest {
             assertThat(startOffset).isZero();
 
             Container repaired = fixture.owner.container();
-            long laterId = cluster.await(repaired.createSegment("truck-2", RetentionPolicy.KEEP_ALL, 0)).segmentId();
+            long laterId = cluster.await(repaired.createSegment("truck-2", RetentionPolicy.KEEP_ALL, 0))
+                    .segmentId();
             for (CompletableFuture<?> removal : List.of(
                     repaired.truncateSegment(segmentId, 1),
                     repaired.deleteSegment(laterId),

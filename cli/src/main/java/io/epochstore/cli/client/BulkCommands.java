@@ -1,7 +1,5 @@
 package io.epochstore.cli.client;
 
-import java.util.function.Function;
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstore.cli.client.SegmentCommands.printSegment;
 
@@ -13,6 +11,8 @@ import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -199,14 +199,19 @@ final class BulkCommands {
                 return true;
             }
             // A confirmation states the bytes that go once the holds end.
-            Function<SegmentInfo, Optional<String>> findHold = confirmation.isDryRun() ? batch.loadHoldNames() : _ -> Optional.empty();
-            shortened.forEach(segment -> findHold.apply(segment).ifPresent(holdName ->
-                    batch.printNote("The limits apply to '%s' only after the release of the hold '%s'".formatted(segment.name(), holdName))));
+            Function<SegmentInfo, Optional<String>> findHold =
+                    confirmation.isDryRun() ? batch.loadHoldNames() : _ -> Optional.empty();
+            shortened.forEach(segment -> findHold.apply(segment)
+                    .ifPresent(holdName ->
+                            batch.printNote("The limits apply to '%s' only after the release of the hold '%s'"
+                                    .formatted(segment.name(), holdName))));
             long removedBytes = batch
                     .run()
                     .collectResults(
                             "Estimating",
-                            shortened.stream().filter(segment -> findHold.apply(segment).isEmpty()).toList(),
+                            shortened.stream()
+                                    .filter(segment -> findHold.apply(segment).isEmpty())
+                                    .toList(),
                             SegmentInfo::name,
                             segment -> retention.estimateRemovedBytes(batch.client(), segment))
                     .stream()

@@ -1,24 +1,24 @@
 package io.epochstore.cli.client;
 
-import io.epochstore.cli.output.ExitCodes;
-import io.epochstore.cli.output.CommandFailedException;
-import java.util.ArrayList;
-import io.epochstore.protocol.v1.ErrorReason;
-import io.epochstore.protocol.Routing;
-import io.epochstore.client.RequestRefusedException;
-import io.epochstore.client.RuleClient;
-import java.util.concurrent.CompletionException;
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.cli.config.SegmentSelection;
+import io.epochstore.cli.output.CommandFailedException;
+import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.FailureTally;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.RequestRefusedException;
+import io.epochstore.client.RuleClient;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentSelector;
+import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.v1.ErrorReason;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -49,7 +49,8 @@ final class SelectedSegments {
                 List<RuleClient.Hold> holds = client.getRules().listHolds().join();
                 return segment -> holds.stream()
                         .filter(hold -> hold.selector().selects(segment.name())
-                                && !hold.missingContainerIds().contains(Routing.getContainerOfSegment(segment.segmentId())))
+                                && !hold.missingContainerIds()
+                                        .contains(Routing.getContainerOfSegment(segment.segmentId())))
                         .map(RuleClient.Hold::holdName)
                         .findFirst();
             } catch (CompletionException failure) {
@@ -67,10 +68,15 @@ final class SelectedSegments {
             Function<SegmentInfo, Optional<String>> findHold = loadHoldNames();
             List<SegmentInfo> removable = new ArrayList<>();
             for (SegmentInfo segment : segments) {
-                findHold.apply(segment).ifPresentOrElse(
-                        holdName -> run.recordRefusal(segment.name(), new CommandFailedException(
-                                ExitCodes.CONFLICT, "segment '%s' is under the hold '%s'".formatted(segment.name(), holdName))),
-                        () -> removable.add(segment));
+                findHold.apply(segment)
+                        .ifPresentOrElse(
+                                holdName -> run.recordRefusal(
+                                        segment.name(),
+                                        new CommandFailedException(
+                                                ExitCodes.CONFLICT,
+                                                "segment '%s' is under the hold '%s'"
+                                                        .formatted(segment.name(), holdName))),
+                                () -> removable.add(segment));
             }
             return new Batch(command, client, run, removable, single);
         }

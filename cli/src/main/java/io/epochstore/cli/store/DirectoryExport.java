@@ -128,7 +128,8 @@ final class DirectoryExport {
         } catch (ContainerException | CorruptObjectException failure) {
             failures.recordFailure(name, failure);
         } catch (FileAlreadyExistsException failure) {
-            failures.recordFailure(name, new IOException("file exists with other content: " + failure.getFile(), failure));
+            failures.recordFailure(
+                    name, new IOException("file exists with other content: " + failure.getFile(), failure));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure.getMessage(), failure);
         }

@@ -55,65 +55,137 @@ record KafkaApiRule(Access access, boolean isAudited, ApiMessage request) {
     static KafkaApiRule forApi(SupportedApi api) {
         return switch (api) {
             case PRODUCE -> {
-                ProduceRequestData request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
-                request.topicData().add(new ProduceRequestData.TopicProduceData().setName(TOPIC)
-                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
-                                .setRecords(RawKafkaConnection.createBatch(1, 0, 0, "value")))));
+                ProduceRequestData request =
+                        new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+                request.topicData()
+                        .add(new ProduceRequestData.TopicProduceData()
+                                .setName(TOPIC)
+                                .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
+                                        .setRecords(RawKafkaConnection.createBatch(1, 0, 0, "value")))));
                 yield new KafkaApiRule(Access.TOPIC_DENIED, false, request);
             }
-            case FETCH -> new KafkaApiRule(Access.TOPIC_DENIED, false, new FetchRequestData()
-                    .setTopics(List.of(new FetchRequestData.FetchTopic().setTopic(TOPIC)
-                            .setPartitions(List.of(new FetchRequestData.FetchPartition())))));
-            case LIST_OFFSETS -> new KafkaApiRule(Access.TOPIC_DENIED, false, new ListOffsetsRequestData()
-                    .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic().setName(TOPIC)
-                            .setPartitions(List.of(new ListOffsetsRequestData.ListOffsetsPartition())))));
+            case FETCH ->
+                new KafkaApiRule(
+                        Access.TOPIC_DENIED,
+                        false,
+                        new FetchRequestData()
+                                .setTopics(List.of(new FetchRequestData.FetchTopic()
+                                        .setTopic(TOPIC)
+                                        .setPartitions(List.of(new FetchRequestData.FetchPartition())))));
+            case LIST_OFFSETS ->
+                new KafkaApiRule(
+                        Access.TOPIC_DENIED,
+                        false,
+                        new ListOffsetsRequestData()
+                                .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
+                                        .setName(TOPIC)
+                                        .setPartitions(List.of(new ListOffsetsRequestData.ListOffsetsPartition())))));
             // Only the creation of a topic is audited.
-            case METADATA -> new KafkaApiRule(Access.TOPIC_DENIED, false, new MetadataRequestData()
-                    .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(TOPIC))));
-            case DESCRIBE_CONFIGS -> new KafkaApiRule(Access.TOPIC_DENIED, false, new DescribeConfigsRequestData()
-                    .setResources(List.of(new DescribeConfigsRequestData.DescribeConfigsResource()
-                            .setResourceType(TOPIC_RESOURCE).setResourceName(TOPIC))));
+            case METADATA ->
+                new KafkaApiRule(
+                        Access.TOPIC_DENIED,
+                        false,
+                        new MetadataRequestData()
+                                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(TOPIC))));
+            case DESCRIBE_CONFIGS ->
+                new KafkaApiRule(
+                        Access.TOPIC_DENIED,
+                        false,
+                        new DescribeConfigsRequestData()
+                                .setResources(List.of(new DescribeConfigsRequestData.DescribeConfigsResource()
+                                        .setResourceType(TOPIC_RESOURCE)
+                                        .setResourceName(TOPIC))));
             case CREATE_TOPICS -> {
                 var request = new CreateTopicsRequestData();
-                request.topics().add(new CreateTopicsRequestData.CreatableTopic().setName(TOPIC).setNumPartitions(1).setReplicationFactor((short) 1));
+                request.topics()
+                        .add(new CreateTopicsRequestData.CreatableTopic()
+                                .setName(TOPIC)
+                                .setNumPartitions(1)
+                                .setReplicationFactor((short) 1));
                 yield new KafkaApiRule(Access.TOPIC_DENIED, true, request);
             }
-            case DELETE_TOPICS -> new KafkaApiRule(Access.TOPIC_DENIED, true, new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC)));
+            case DELETE_TOPICS ->
+                new KafkaApiRule(
+                        Access.TOPIC_DENIED, true, new DeleteTopicsRequestData().setTopicNames(List.of(TOPIC)));
             case CREATE_PARTITIONS -> {
                 var request = new CreatePartitionsRequestData();
-                request.topics().add(new CreatePartitionsRequestData.CreatePartitionsTopic().setName(TOPIC).setCount(2).setAssignments(null));
+                request.topics()
+                        .add(new CreatePartitionsRequestData.CreatePartitionsTopic()
+                                .setName(TOPIC)
+                                .setCount(2)
+                                .setAssignments(null));
                 yield new KafkaApiRule(Access.TOPIC_DENIED, true, request);
             }
             case ALTER_CONFIGS -> {
                 var request = new AlterConfigsRequestData();
-                request.resources().add(new AlterConfigsRequestData.AlterConfigsResource().setResourceType(TOPIC_RESOURCE).setResourceName(TOPIC));
+                request.resources()
+                        .add(new AlterConfigsRequestData.AlterConfigsResource()
+                                .setResourceType(TOPIC_RESOURCE)
+                                .setResourceName(TOPIC));
                 yield new KafkaApiRule(Access.TOPIC_DENIED, true, request);
             }
             case INCREMENTAL_ALTER_CONFIGS -> {
                 var request = new IncrementalAlterConfigsRequestData();
-                request.resources().add(new IncrementalAlterConfigsRequestData.AlterConfigsResource().setResourceType(TOPIC_RESOURCE).setResourceName(TOPIC));
+                request.resources()
+                        .add(new IncrementalAlterConfigsRequestData.AlterConfigsResource()
+                                .setResourceType(TOPIC_RESOURCE)
+                                .setResourceName(TOPIC));
                 yield new KafkaApiRule(Access.TOPIC_DENIED, true, request);
             }
-            case FIND_COORDINATOR -> new KafkaApiRule(Access.GROUP_DENIED, false, new FindCoordinatorRequestData().setCoordinatorKeys(List.of(GROUP)));
-            case JOIN_GROUP -> new KafkaApiRule(Access.GROUP_DENIED, false, new JoinGroupRequestData().setGroupId(GROUP));
-            case SYNC_GROUP -> new KafkaApiRule(Access.GROUP_DENIED, false, new SyncGroupRequestData().setGroupId(GROUP));
-            case HEARTBEAT -> new KafkaApiRule(Access.GROUP_DENIED, false, new HeartbeatRequestData().setGroupId(GROUP));
-            case LEAVE_GROUP -> new KafkaApiRule(Access.GROUP_DENIED, false, new LeaveGroupRequestData().setGroupId(GROUP));
-            case CONSUMER_GROUP_HEARTBEAT -> new KafkaApiRule(Access.GROUP_DENIED, false,
-                    new ConsumerGroupHeartbeatRequestData().setGroupId(GROUP).setMemberId("member").setMemberEpoch(1));
-            case OFFSET_COMMIT -> new KafkaApiRule(Access.GROUP_DENIED, true, new OffsetCommitRequestData().setGroupId(GROUP)
-                    .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic().setName(TOPIC)
-                            .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition())))));
-            case OFFSET_FETCH -> new KafkaApiRule(Access.GROUP_DENIED, false, new OffsetFetchRequestData()
-                    .setGroups(List.of(new OffsetFetchRequestData.OffsetFetchRequestGroup().setGroupId(GROUP))));
-            case OFFSET_DELETE -> new KafkaApiRule(Access.GROUP_DENIED, true, new OffsetDeleteRequestData().setGroupId(GROUP));
-            case DESCRIBE_GROUPS -> new KafkaApiRule(Access.GROUP_DENIED, false, new DescribeGroupsRequestData().setGroups(List.of(GROUP)));
-            case CONSUMER_GROUP_DESCRIBE -> new KafkaApiRule(Access.GROUP_DENIED, false, new ConsumerGroupDescribeRequestData().setGroupIds(List.of(GROUP)));
-            case DELETE_GROUPS -> new KafkaApiRule(Access.GROUP_DENIED, true, new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP)));
+            case FIND_COORDINATOR ->
+                new KafkaApiRule(
+                        Access.GROUP_DENIED,
+                        false,
+                        new FindCoordinatorRequestData().setCoordinatorKeys(List.of(GROUP)));
+            case JOIN_GROUP ->
+                new KafkaApiRule(Access.GROUP_DENIED, false, new JoinGroupRequestData().setGroupId(GROUP));
+            case SYNC_GROUP ->
+                new KafkaApiRule(Access.GROUP_DENIED, false, new SyncGroupRequestData().setGroupId(GROUP));
+            case HEARTBEAT ->
+                new KafkaApiRule(Access.GROUP_DENIED, false, new HeartbeatRequestData().setGroupId(GROUP));
+            case LEAVE_GROUP ->
+                new KafkaApiRule(Access.GROUP_DENIED, false, new LeaveGroupRequestData().setGroupId(GROUP));
+            case CONSUMER_GROUP_HEARTBEAT ->
+                new KafkaApiRule(
+                        Access.GROUP_DENIED,
+                        false,
+                        new ConsumerGroupHeartbeatRequestData()
+                                .setGroupId(GROUP)
+                                .setMemberId("member")
+                                .setMemberEpoch(1));
+            case OFFSET_COMMIT ->
+                new KafkaApiRule(
+                        Access.GROUP_DENIED,
+                        true,
+                        new OffsetCommitRequestData()
+                                .setGroupId(GROUP)
+                                .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                                        .setName(TOPIC)
+                                        .setPartitions(
+                                                List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition())))));
+            case OFFSET_FETCH ->
+                new KafkaApiRule(
+                        Access.GROUP_DENIED,
+                        false,
+                        new OffsetFetchRequestData()
+                                .setGroups(List.of(
+                                        new OffsetFetchRequestData.OffsetFetchRequestGroup().setGroupId(GROUP))));
+            case OFFSET_DELETE ->
+                new KafkaApiRule(Access.GROUP_DENIED, true, new OffsetDeleteRequestData().setGroupId(GROUP));
+            case DESCRIBE_GROUPS ->
+                new KafkaApiRule(Access.GROUP_DENIED, false, new DescribeGroupsRequestData().setGroups(List.of(GROUP)));
+            case CONSUMER_GROUP_DESCRIBE ->
+                new KafkaApiRule(
+                        Access.GROUP_DENIED, false, new ConsumerGroupDescribeRequestData().setGroupIds(List.of(GROUP)));
+            case DELETE_GROUPS ->
+                new KafkaApiRule(
+                        Access.GROUP_DENIED, true, new DeleteGroupsRequestData().setGroupsNames(List.of(GROUP)));
             case LIST_GROUPS -> new KafkaApiRule(Access.OMITTED, false, new ListGroupsRequestData());
             case DESCRIBE_CLUSTER -> new KafkaApiRule(Access.OMITTED, false, new DescribeClusterRequestData());
-            case INIT_PRODUCER_ID -> new KafkaApiRule(Access.OMITTED, false, new InitProducerIdRequestData().setTransactionalId(null));
-            case API_VERSIONS, SASL_HANDSHAKE, SASL_AUTHENTICATE -> new KafkaApiRule(Access.HANDSHAKE, false, new ApiVersionsRequestData());
+            case INIT_PRODUCER_ID ->
+                new KafkaApiRule(Access.OMITTED, false, new InitProducerIdRequestData().setTransactionalId(null));
+            case API_VERSIONS, SASL_HANDSHAKE, SASL_AUTHENTICATE ->
+                new KafkaApiRule(Access.HANDSHAKE, false, new ApiVersionsRequestData());
         };
     }
 }

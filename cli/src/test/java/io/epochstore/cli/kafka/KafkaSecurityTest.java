@@ -1,7 +1,5 @@
 package io.epochstore.cli.kafka;
 
-import org.apache.kafka.common.protocol.ApiMessage;
-import io.epochstore.kafka.wire.SupportedApi;
 import static io.epochstore.cli.kafka.KafkaClients.createRecord;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -15,6 +13,7 @@ import io.epochstore.client.ClientConfig;
 import io.epochstore.client.ClientCredentials;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentSelector;
+import io.epochstore.kafka.wire.SupportedApi;
 import io.epochstore.localcluster.ClusterCredentials;
 import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
@@ -53,6 +52,7 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.junit.jupiter.api.AfterAll;
@@ -263,8 +263,11 @@ class KafkaSecurityTest {
         SocketFactory auditorSockets = createTlsContext("auditor").getSocketFactory();
         try (EpochstoreClient client = EpochstoreClient.connect(config)) {
             String prefix = "kafka/" + KafkaApiRule.TOPIC + "/";
-            long segmentId = client.listSegments(prefix).findFirst().orElseThrow().segmentId();
-            client.getRules().setHold("rules", List.of(SegmentSelector.ofPrefix(prefix)), "").join();
+            long segmentId =
+                    client.listSegments(prefix).findFirst().orElseThrow().segmentId();
+            client.getRules()
+                    .setHold("rules", List.of(SegmentSelector.ofPrefix(prefix)), "")
+                    .join();
             operator.commitOffset(KafkaApiRule.GROUP, partitions.getFirst(), 1);
             for (SupportedApi api : SupportedApi.values()) {
                 KafkaApiRule rule = KafkaApiRule.forApi(api);
@@ -272,24 +275,28 @@ class KafkaSecurityTest {
                     continue;
                 }
                 assertThat(rule.request().apiKey()).isEqualTo(api.getId());
-                assertThat(callAllNodes(strangerSockets, rule.request())).as("%s", api).allSatisfy(response -> {
-                    if (rule.access() == KafkaApiRule.Access.OMITTED) {
-                        assertThat(response).doesNotContain(KafkaApiRule.TOPIC, KafkaApiRule.GROUP);
-                    } else {
-                        Errors error = rule.access() == KafkaApiRule.Access.TOPIC_DENIED
-                                ? Errors.TOPIC_AUTHORIZATION_FAILED
-                                : Errors.GROUP_AUTHORIZATION_FAILED;
-                        assertThat(response).contains("errorCode=" + error.code());
-                    }
-                });
+                assertThat(callAllNodes(strangerSockets, rule.request()))
+                        .as("%s", api)
+                        .allSatisfy(response -> {
+                            if (rule.access() == KafkaApiRule.Access.OMITTED) {
+                                assertThat(response).doesNotContain(KafkaApiRule.TOPIC, KafkaApiRule.GROUP);
+                            } else {
+                                Errors error = rule.access() == KafkaApiRule.Access.TOPIC_DENIED
+                                        ? Errors.TOPIC_AUTHORIZATION_FAILED
+                                        : Errors.GROUP_AUTHORIZATION_FAILED;
+                                assertThat(response).contains("errorCode=" + error.code());
+                            }
+                        });
 
                 var _ = callAllNodes(auditorSockets, rule.request());
 
                 assertThat(Pattern.compile("principal=\"auditor\" .*method=Kafka/" + api.getName() + " request=")
-                                .matcher(readLogs()).find())
+                                .matcher(readLogs())
+                                .find())
                         .as("%s is audited", api)
                         .isEqualTo(rule.isAudited());
-                assertThat(client.getSegmentInfo(segmentId).join().startOffset()).isZero();
+                assertThat(client.getSegmentInfo(segmentId).join().startOffset())
+                        .isZero();
             }
         }
     }

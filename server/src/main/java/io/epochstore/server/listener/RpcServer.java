@@ -1,7 +1,5 @@
 package io.epochstore.server.listener;
 
-import org.jspecify.annotations.Nullable;
-import java.net.SocketAddress;
 import com.google.common.base.Throwables;
 import io.epochstore.core.api.MemoryPool;
 import io.epochstore.protocol.ProtocolLimits;
@@ -24,11 +22,13 @@ import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A node's listener for gRPC and for frames. Services run on the event loops, so they must not block. Not thread-safe. */
 public final class RpcServer implements AutoCloseable {
@@ -122,8 +122,10 @@ public final class RpcServer implements AutoCloseable {
     }
 
     /** Logs and counts a request that another listener of the node has refused for its credentials. */
-    public void recordRefusal(boolean isAuthenticated, String requestName, @Nullable SocketAddress remoteAddress, String reason) {
-        (isAuthenticated ? gateway.getDeniedCalls() : gateway.getUnauthenticatedCalls()).recordRefusal(requestName, remoteAddress, reason);
+    public void recordRefusal(
+            boolean isAuthenticated, String requestName, @Nullable SocketAddress remoteAddress, String reason) {
+        (isAuthenticated ? gateway.getDeniedCalls() : gateway.getUnauthenticatedCalls())
+                .recordRefusal(requestName, remoteAddress, reason);
     }
 
     public void registerMetrics(MeterRegistry meters) {

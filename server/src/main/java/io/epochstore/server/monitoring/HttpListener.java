@@ -1,7 +1,5 @@
 package io.epochstore.server.monitoring;
 
-import org.jspecify.annotations.Nullable;
-import java.net.SocketAddress;
 import com.google.common.net.HostAndPort;
 import io.epochstore.server.listener.ConnectionLimiter;
 import io.epochstore.server.security.ListenerSecurity;
@@ -24,10 +22,12 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one request on each connection. It has its own thread, so that a scrape delays no append, and runs no timer
@@ -48,7 +48,8 @@ public final class HttpListener implements AutoCloseable {
     /** Records a request that was refused for its credentials. */
     @FunctionalInterface
     public interface RefusalRecorder {
-        void recordRefusal(boolean isAuthenticated, String requestName, @Nullable SocketAddress remoteAddress, String reason);
+        void recordRefusal(
+                boolean isAuthenticated, String requestName, @Nullable SocketAddress remoteAddress, String reason);
     }
 
     /** Binds {@code address}. Connections stay in the accept queue until the endpoints start. */

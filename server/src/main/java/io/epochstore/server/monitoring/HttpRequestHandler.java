@@ -38,7 +38,8 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpRequest> 
 
     private boolean requestReceived;
 
-    HttpRequestHandler(Map<String, Endpoint> endpoints, ListenerSecurity security, HttpListener.RefusalRecorder refusals) {
+    HttpRequestHandler(
+            Map<String, Endpoint> endpoints, ListenerSecurity security, HttpListener.RefusalRecorder refusals) {
         this.refusals = refusals;
         this.endpoints = endpoints;
         this.security = security;
@@ -83,12 +84,15 @@ final class HttpRequestHandler extends SimpleChannelInboundHandler<HttpRequest> 
             Optional<Caller> caller = security.authenticateCaller(
                     tls == null ? null : tls.engine().getSession(),
                     request.headers().get(HttpHeaderNames.AUTHORIZATION));
-            if (caller.filter(known -> known.hasClusterPermission(Permission.READ)).isEmpty()) {
+            if (caller.filter(known -> known.hasClusterPermission(Permission.READ))
+                    .isEmpty()) {
                 String reason = caller.isEmpty()
                         ? "a valid token or client certificate is required"
                         : "the role read or admin without a prefix is required";
-                refusals.recordRefusal(caller.isPresent(), "an HTTP request", context.channel().remoteAddress(), reason);
-                return refuseRequest(caller.isEmpty() ? HttpResponseStatus.UNAUTHORIZED : HttpResponseStatus.FORBIDDEN, reason);
+                refusals.recordRefusal(
+                        caller.isPresent(), "an HTTP request", context.channel().remoteAddress(), reason);
+                return refuseRequest(
+                        caller.isEmpty() ? HttpResponseStatus.UNAUTHORIZED : HttpResponseStatus.FORBIDDEN, reason);
             }
         }
         return endpoint.handler().get();

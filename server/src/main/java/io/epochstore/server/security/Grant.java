@@ -1,6 +1,5 @@
 package io.epochstore.server.security;
 
-import java.util.regex.Pattern;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
@@ -8,12 +7,14 @@ import com.google.common.base.Enums;
 import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Gives {@code principal} a role on the segments whose names start with {@code namePrefix}, which may be empty. */
 public record Grant(String principal, Role role, String namePrefix) {
     private static final Splitter FIELDS =
             Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().limit(3);
-    private static final Pattern FURTHER_GRANT = Pattern.compile("\\S\\s+(read|write|admin|node)(\\s|$)", Pattern.CASE_INSENSITIVE);
+    private static final Pattern FURTHER_GRANT =
+            Pattern.compile("\\S\\s+(read|write|admin|node)(\\s|$)", Pattern.CASE_INSENSITIVE);
 
     /** A set of permissions. */
     public enum Role {
@@ -41,7 +42,8 @@ public record Grant(String principal, Role role, String namePrefix) {
     /** Parses {@code PRINCIPAL ROLE [PREFIX]}. */
     public static Grant parse(String text) {
         List<String> fields = FIELDS.splitToList(text.strip());
-        checkArgument(text.strip().lines().count() <= 1, "a grant has several lines; make each grant a list item of its own");
+        checkArgument(
+                text.strip().lines().count() <= 1, "a grant has several lines; make each grant a list item of its own");
         checkArgument(fields.size() >= 2, "'%s' is not PRINCIPAL ROLE [PREFIX]", text);
         Role role = Enums.getIfPresent(Role.class, fields.get(1).toUpperCase(Locale.ROOT))
                 .toJavaUtil()
@@ -50,7 +52,8 @@ public record Grant(String principal, Role role, String namePrefix) {
         // YAML joins a list item that lacks its dash to the previous one.
         checkArgument(
                 fields.size() == 2 || !FURTHER_GRANT.matcher(fields.get(2)).find(),
-                "'%s' looks like several grants; make each grant a list item of its own", text);
+                "'%s' looks like several grants; make each grant a list item of its own",
+                text);
         return new Grant(fields.get(0), role, fields.size() == 2 ? "" : fields.get(2));
     }
 

@@ -1,6 +1,5 @@
 package io.epochstore.core.state.segment;
 
-import io.epochstore.core.format.metadata.PinRow;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.Counter;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.SegmentRow;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     }
 
     /** The container-wide values that the log advances. */
-    public record Counters(long nextSerial, long lastCommitTimeMillis, boolean mayLackHold) {}
+    public record Counters(long nextSerial, long lastCommitTimeMillis) {}
 
     /** One segment's part of a live log chunk. */
     public record Section(LiveChunk chunk, SegmentOperations operations) {}
@@ -239,8 +239,8 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
         return new RuleSet(changes.getLast().version(), rules);
     }
 
-    /** Constant within an epoch. A restore copies the counter, but not the pin whose release would clear it. */
-    private boolean mayLackHold() {
+    /** Returns whether an unreleased repair may have lost a hold. A restore copies the counter, but not the pin. */
+    public boolean mayLackHold() {
         return tables.getCounter(Counter.RULES_UNPROVED) != 0
                 && tables.scanPins().anyMatch(pin -> pin.holder() == PinRow.Holder.REPAIR && !pin.released());
     }
@@ -260,6 +260,6 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
                 }
             }
         }
-        return new Counters(nextSerial, lastCommitTimeMillis, mayLackHold());
+        return new Counters(nextSerial, lastCommitTimeMillis);
     }
 }

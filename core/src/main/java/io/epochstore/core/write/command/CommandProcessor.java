@@ -8,7 +8,6 @@ import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.MemoryAccount;
 import io.epochstore.core.state.segment.NodeRuleCache;
-import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.write.commit.CommitSettings;
 import io.epochstore.core.write.commit.GroupCommit;
 import java.util.ArrayDeque;
@@ -46,7 +45,7 @@ public final class CommandProcessor {
     private boolean isLoadingRules;
     private boolean stopped;
 
-    private record LoadResult(Runnable installRows, Optional<Snapshot.Counters> counters) {}
+    private record LoadResult(Runnable installRows, Optional<StateMachine.InitialState> counters) {}
 
     /** Takes ownership of {@code log}. */
     public CommandProcessor(
@@ -188,7 +187,10 @@ public final class CommandProcessor {
         try {
             return new LoadResult(
                     load.readRows(context, state),
-                    needsCounters ? Optional.of(state.read(Snapshot::loadCounters)) : Optional.empty());
+                    needsCounters
+                            ? Optional.of(
+                                    state.read(snapshot -> StateMachine.InitialState.load(snapshot, context.epoch())))
+                            : Optional.empty());
         } catch (CorruptObjectException failure) {
             return new LoadResult(
                     () -> load.installFailure(context.damage().toMutationError(failure)), Optional.empty());

@@ -49,6 +49,16 @@ final class StateMachine {
     private boolean lossLogged;
     private boolean mayLackHold;
 
+    /** What the first load of an epoch reads. {@code mayLackHold} is constant within it. */
+    record InitialState(Snapshot.Counters counters, boolean mayLackHold) {
+        /** Blocks. A repair starts a history, so the first history needs no lookup for one. */
+        static InitialState load(Snapshot snapshot, long epoch) {
+            return new InitialState(
+                    snapshot.loadCounters(),
+                    !Format.isSameHistory(Format.FIRST_EPOCH, epoch) && snapshot.mayLackHold());
+        }
+    }
+
     StateMachine(
             GroupCommit log,
             DuplicateResolver duplicateResolver,
@@ -77,10 +87,11 @@ final class StateMachine {
     }
 
     /** Call it before the first mutation. */
-    void installCounters(Snapshot.Counters counters) {
+    void installCounters(InitialState state) {
+        Snapshot.Counters counters = state.counters();
         nextSerial = Math.max(nextSerial, counters.nextSerial());
         log.advanceCommitTime(counters.lastCommitTimeMillis());
-        mayLackHold = counters.mayLackHold();
+        mayLackHold = state.mayLackHold();
     }
 
     SegmentState requireSegment(long segmentId) {

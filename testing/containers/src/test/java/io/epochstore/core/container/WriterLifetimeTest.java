@@ -1,6 +1,5 @@
 package io.epochstore.core.container;
 
-import io.epochstore.knownbug.KnownBug;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.knownbug.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -70,10 +70,12 @@ class WriterLifetimeTest {
             Writer writer = cluster.createSegment(container, "truck");
             cluster.append(container, writer.newAppend(1, "one"));
 
-            cluster.await(container.append(List.of(writer.newAppend(1, "other"), writer.newAppend(2, "two")), () -> {}));
+            cluster.await(
+                    container.append(List.of(writer.newAppend(1, "other"), writer.newAppend(2, "two")), () -> {}));
 
             String stored = cluster.readAll(container, writer);
-            KnownBug.expectFailure("bug-api-steps-omit-resend-rule", () -> assertThat(stored).isEqualTo("one"));
+            KnownBug.expectFailure(
+                    "bug-api-steps-omit-resend-rule", () -> assertThat(stored).isEqualTo("one"));
         });
     }
 
