@@ -111,10 +111,12 @@ public final class RuleClient {
                     containerId,
                     ChangeRulesRequest.newBuilder().setContainerId(containerId).addRemovedKeys(marker));
         }
-        Function<ChangeRulesRequest.Builder, CompletableFuture<ProtectionResponse>> send = request ->
-                Iterables.getLast(requests.get(request.getContainerId())).equals(request)
-                        ? sendLastRequest(request, marker)
-                        : sendRequest(request);
+        Function<ChangeRulesRequest.Builder, CompletableFuture<ProtectionResponse>> send = request -> {
+            List<ChangeRulesRequest.Builder> batches = requests.get(request.getContainerId());
+            return batches.get(batches.size() - 1).build().equals(request.build())
+                    ? sendLastRequest(request, marker)
+                    : sendRequest(request);
+        };
         return calls.toCallbackFuture(sendChanges(requests, send, /* hasEarlierEffect= */ false)
                 .thenCompose(unused -> sendChanges(removals, this::sendRequest, /* hasEarlierEffect= */ true)));
     }
