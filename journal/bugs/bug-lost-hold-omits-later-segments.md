@@ -10,3 +10,5 @@
 - **Fixed beside it.** A deleted segment cannot be suspended, so its grace period ended although the lost hold selected it. No period now ends before `repair release`.
   A deleted segment whose row survived only in an obsolete table chunk was purged without a report. It now stays recoverable.
 - **Tests.** `RecoverableBytesRepairTest`, and `model/holds.pml`.
+- **A lead.** A first version read the counter in every history. With it, seed 3 of `RepairSimulationTest.losesOnlyWhatTheDamagedObjectHeldWithAReplicatedLog` failed after the loss of one table chunk:
+  a chunk of a segment that the checker did not expect went to lost+found, and was adopted. The lookup probably only changed the schedule. The failure was not diagnosed.
