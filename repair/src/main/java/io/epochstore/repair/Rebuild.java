@@ -153,6 +153,9 @@ final class Rebuild {
         rows.writeRows(extents.getMaxSegmentId(), countLostEpochs());
         writePacks(extents.getLiveExtentsByPack());
         lostAndFound.listRows().forEach(output::putLostAndFound);
+        if (segments.hasLostOperations()) {
+            output.putCounter(Counter.RULES_UNPROVED, 1);
+        }
         if (!extents.revivesChunks() && lostAndFound.listNewRows().isEmpty() && !survey.isImport()) {
             output.putContinuedVersion(new ContinuedVersionRow(
                     writer.getEpoch(),
@@ -162,9 +165,6 @@ final class Rebuild {
         if (decider.isReleased()) {
             RepairPins.releasePins(context, output);
         } else {
-            if (segments.hasLostOperations()) {
-                output.putCounter(Counter.RULES_UNPROVED, 1);
-            }
             RepairPins.pinEarlierEpochs(context, output, writer.getEpoch());
         }
         return new Result(
