@@ -6,8 +6,10 @@ import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentImports.CommitTime;
 import io.epochstore.core.api.SegmentImports.Metadata;
+import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.metadata.ExtentRow;
@@ -16,6 +18,9 @@ import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.format.metadata.TimeIndex;
 import io.epochstore.core.read.range.ExtentReader;
 import io.epochstore.core.state.segment.CommitTimeBound;
+import io.epochstore.core.state.segment.WriterExport;
+import io.epochstore.runtime.Clock;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -24,12 +29,13 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Copies one segment of a backup into a new segment of a running cluster, with its offsets, commit times, attributes, seal and
+ * Copies one segment of a backup into a new segment of a running cluster, with its offsets, commit times, attributes, writers, seal and
  * retention policy. The bytes are appended, since a chunk's checksums bind it to its key and segment id. One task uses it.
  *
  * <p>The creation token, the writer id and the boundaries of the appends depend only on the backup, so a repeated restore
@@ -43,11 +49,18 @@ public final class SegmentRestore {
     private final SegmentRow segment;
     private final SegmentTarget target;
     private final Scheduler scheduler;
+    private final Clock clock;
     private final Progress progress;
     private final UUID importId;
 
-    /** The restored segment. */
-    public record Result(String name, long segmentId, long startOffset, long length, boolean alreadyRestored) {}
+    /** The restored segment. If {@code retentionOmitted}, it lacks the policy, which would have removed restored bytes. */
+    public record Result(
+            String name,
+            long segmentId,
+            long startOffset,
+            long length,
+            boolean alreadyRestored,
+            boolean retentionOmitted) {}
 
     /** The bytes of one append. */
     private record Part(ExtentRow extent, long offset, int length) {}
@@ -63,7 +76,7 @@ public final class SegmentRestore {
             StoredVersion version,
             SegmentRow segment,
             SegmentTarget target,
-            Scheduler scheduler,
+            Environment environment,
             Progress progress) {
         if (segment.isSuspended()) {
             throw new BackupFailedException(
@@ -78,7 +91,8 @@ public final class SegmentRestore {
         this.version = version;
         this.segment = segment;
         this.target = target;
-        this.scheduler = scheduler;
+        scheduler = environment.scheduler();
+        clock = environment.clock();
         this.progress = progress;
         importId = UUID.nameUUIDFromBytes(new BinaryWriter()
                 .writeUuid(version.getStore().clusterId())
@@ -100,16 +114,31 @@ public final class SegmentRestore {
         SegmentTarget.Copy copy = beginImport(name);
         long segmentId = copy.segmentId();
         if (!copy.open()) {
-            return new Result(name, segmentId, segment.startOffset(), segment.length(), /* alreadyRestored= */ true);
+            return new Result(
+                    name,
+                    segmentId,
+                    segment.startOffset(),
+                    segment.length(),
+                    /* alreadyRestored= */ true,
+                    !copy.retention().equals(segment.retention()));
         }
         SegmentTarget.Writer writer = target.openWriter(segmentId, importId);
         scanParts().skip(writer.getAppliedCount()).forEach(part -> progress.addPlanned(part.length()));
         appendParts(scanParts().skip(writer.getAppliedCount()), writer);
         importCommitTimes(segmentId);
         importAttributes(segmentId);
-        target.finishImport(segmentId, importId, isSealed(), segment.retention());
+        importWriters(segmentId);
+        RetentionPolicy retention =
+                wouldRemoveBytes(segment.retention()) ? RetentionPolicy.KEEP_ALL : segment.retention();
+        target.finishImport(segmentId, importId, isSealed(), retention);
         writer.remove();
-        return new Result(name, segmentId, segment.startOffset(), segment.length(), /* alreadyRestored= */ false);
+        return new Result(
+                name,
+                segmentId,
+                segment.startOffset(),
+                segment.length(),
+                /* alreadyRestored= */ false,
+                !retention.equals(segment.retention()));
     }
 
     /** Throws if an earlier run has finished, and its segment is not what this run would create, apart from later appends. */
@@ -124,7 +153,9 @@ public final class SegmentRestore {
                     "has the offsets %s to %s, but the backup has %s to %s"
                             .formatted(copy.startOffset(), copy.length(), segment.startOffset(), segment.length()));
         }
-        if (!copy.retention().equals(segment.retention()) || (isSealed() && !copy.sealed())) {
+        boolean hasPolicy = copy.retention().equals(segment.retention())
+                || (copy.retention().equals(RetentionPolicy.KEEP_ALL) && wouldRemoveBytes(segment.retention()));
+        if (!hasPolicy || (isSealed() && !copy.sealed())) {
             throw newConflict(name, "lacks the retention policy or the seal that this restore sets");
         }
         return copy;
@@ -134,6 +165,28 @@ public final class SegmentRestore {
         return new BackupFailedException(
                 "segment '%s' already exists from an earlier restore, and %s; delete it, or choose another name with --as"
                         .formatted(name, difference));
+    }
+
+    /** Returns whether {@code policy} would remove a byte of the copy now. Blocks. */
+    public boolean wouldRemoveBytes(RetentionPolicy policy) {
+        long maxAgeMillis = policy.maxAgeMillis();
+        return segment.toBuilder().replaceRetention(policy).build().exceedsSizeLimit()
+                || (maxAgeMillis > 0
+                        && scanCommitTimes()
+                                .limit(1)
+                                .anyMatch(time -> time.timeMillis() <= clock.currentTimeMillis() - maxAgeMillis));
+    }
+
+    private void importWriters(long segmentId) {
+        for (Optional<UUID> afterId = Optional.empty(); ; ) {
+            List<WriterProgress> page =
+                    WriterExport.readPage(version.getRows(), segment.segmentId(), segment.length(), afterId);
+            if (page.isEmpty()) {
+                return;
+            }
+            target.importMetadata(segmentId, importId, Metadata.ofWriters(page));
+            afterId = Optional.of(page.getLast().writerId());
+        }
     }
 
     private boolean isSealed() {
@@ -192,15 +245,18 @@ public final class SegmentRestore {
         progress.addFinished(read.part().length());
     }
 
-    private void importCommitTimes(long segmentId) {
-        long startOffset = segment.startOffset();
-        Iterator<CommitTime> times = scanExtents()
-                .flatMap(extent -> extent.timeIndex().samples().stream())
+    private Stream<CommitTime> scanCommitTimes() {
+        return scanExtents()
+                .flatMap(extent -> extent.timeIndex().listAppendEnds().stream())
                 .filter(sample -> sample.endOffset() > segment.startOffset())
                 .map(sample -> new CommitTime(
                         sample.endOffset(),
-                        CommitTimeBound.findPortableTimeMillis(version.getRows(), sample.timeMillis())))
-                .iterator();
+                        CommitTimeBound.findPortableTimeMillis(version.getRows(), sample.timeMillis())));
+    }
+
+    private void importCommitTimes(long segmentId) {
+        long startOffset = segment.startOffset();
+        Iterator<CommitTime> times = scanCommitTimes().iterator();
         for (Iterator<List<CommitTime>> batches = Iterators.partition(times, Metadata.MAX_COMMIT_TIME_COUNT);
                 batches.hasNext(); ) {
             List<CommitTime> batch = batches.next();

@@ -22,6 +22,7 @@ import io.epochstore.core.api.Pin;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.SegmentRule;
+import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.knownbug.KnownBug;
@@ -573,6 +574,40 @@ class BackupTest {
                         .hasMessageContaining("already exists from an earlier restore");
             }
         });
+    }
+
+    @Test
+    void restoredSegmentHasItsWritersAndNoPolicyThatWouldRemoveItsBytes() {
+        runScenario(fixture -> {
+            TestCluster cluster = fixture.cluster;
+            fixture.segment.appendBytes(1000);
+            cluster.callOwner(
+                    CONTAINER_ID,
+                    owner -> owner.setRetention(fixture.segment.getId(), new RetentionPolicy(600_000, 0)));
+            List<WriterProgress> writers = exportWriters(cluster, fixture.segment.getId());
+            Backup backup = cluster.createBackup();
+            fixture.site.sleep(Duration.ofMinutes(11));
+
+            for (int attempt = 0; attempt < 2; attempt++) {
+                SegmentRestore.Result result = fixture.site.runCommand(
+                        "restore", host -> cluster.restoreSegment(host, backup, CONTAINER_ID, "truck", "copy"));
+                fixture.site.sleep(Duration.ofMinutes(1));
+
+                assertThat(result.retentionOmitted()).isTrue();
+                assertThat(cluster.<SegmentInfo>callOwner(CONTAINER_ID, owner -> owner.getSegmentInfo("copy"))
+                                .startOffset())
+                        .isZero();
+                assertThat(exportWriters(cluster, result.segmentId()))
+                        .isNotEmpty()
+                        .isEqualTo(writers);
+            }
+        });
+    }
+
+    private static List<WriterProgress> exportWriters(TestCluster cluster, long segmentId) {
+        cluster.callOwner(CONTAINER_ID, Container::checkpointNow);
+        return cluster.callOwner(
+                CONTAINER_ID, owner -> owner.getRemovals().exportWriters(segmentId, 1000, Optional.empty()));
     }
 
     @Test

@@ -307,7 +307,7 @@ final class TestCluster {
                         version,
                         segment,
                         new TestSegmentTarget(this, scheduler, containerId),
-                        scheduler,
+                        host.getEnvironment(),
                         new Progress())
                 .restoreSegment(newName);
     }

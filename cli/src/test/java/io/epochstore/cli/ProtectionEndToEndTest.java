@@ -14,6 +14,7 @@ import io.epochstore.client.OffsetRange;
 import io.epochstore.client.RecoverableSegment;
 import io.epochstore.client.RemovalClient;
 import io.epochstore.client.RetentionPolicy;
+import io.epochstore.client.SegmentImport;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentSelector;
 import io.epochstore.client.SegmentWriter;
@@ -41,6 +42,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -181,6 +183,70 @@ class ProtectionEndToEndTest {
             assertThat(runCommand(0, "segment", "erase", "acme/deleted", repository, server))
                     .contains("backups [1] hold the segments");
         }
+    }
+
+    @Test
+    void recoveryChoosesTheSegmentWithTheHistoryAndKeepsItsWriters(@TempDir Path directory)
+            throws InterruptedException {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
+            EpochstoreClient client = cluster.client();
+            String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
+            var writerId = new UUID(1, 2);
+            long historyId = createAndDelete(client, writerId, "history");
+            client.deleteSegment(client.createSegment("trucks/17").join().segmentId())
+                    .join();
+            var abandonedId = new UUID(3, 4);
+            long abandonedSegmentId = new SegmentImport(client, abandonedId)
+                    .begin("trucks/17", 0)
+                    .join()
+                    .segmentId();
+            try (SegmentWriter writer =
+                    client.openWriter(abandonedSegmentId, abandonedId).join()) {
+                writer.append("hist".getBytes(UTF_8)).join();
+            }
+            runCommand(ExitCodes.CONFLICT, "segment", "retention", "trucks/17", "--keep-all", server);
+            client.deleteSegment(abandonedSegmentId).join();
+
+            // The second round finds the first copy too, which supersedes its source.
+            for (int round = 0; round < 2; round++) {
+                assertThat(runCommand(0, "segment", "recover", "--prefix=trucks/", server))
+                        .contains("offsets 0 to 7");
+                long copyId = client.getSegmentInfo("trucks/17").join().segmentId();
+                try (SegmentWriter writer = client.openWriter(copyId, writerId).join()) {
+                    assertThat(writer.getLastSequenceAtOpen()).isEqualTo(1);
+                    if (round == 1) {
+                        writer.append("more".getBytes(UTF_8)).join();
+                    }
+                }
+                assertThat(runCommand(0, "segment", "recover", "trucks/17", server))
+                        .contains("offsets 0 to 7");
+                client.deleteSegment(copyId).join();
+            }
+
+            createAndDelete(client, writerId, "new");
+            runCommand(ExitCodes.CONFLICT, "segment", "recover", "--prefix=trucks/", server);
+            runCommand(ExitCodes.CONFLICT, "segment", "recover", "trucks/17", server);
+            runCommand(
+                    ExitCodes.NOT_FOUND,
+                    "segment",
+                    "recover",
+                    "--prefix=trucks/",
+                    "--id=" + historyId,
+                    "--id=1",
+                    server);
+            assertThat(client.listSegments("trucks/")).isEmpty();
+            assertThat(runCommand(0, "segment", "recover", "--prefix=trucks/", "--id=" + historyId, server))
+                    .contains("offsets 0 to 7");
+        }
+    }
+
+    private static long createAndDelete(EpochstoreClient client, UUID writerId, String text) {
+        long segmentId = client.createSegment("trucks/17").join().segmentId();
+        try (SegmentWriter writer = client.openWriter(segmentId, writerId).join()) {
+            writer.append(text.getBytes(UTF_8)).join();
+        }
+        client.deleteSegment(segmentId).join();
+        return segmentId;
     }
 
     @Test

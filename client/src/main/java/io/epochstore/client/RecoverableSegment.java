@@ -3,7 +3,9 @@ package io.epochstore.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstore.protocol.v1.RecoverableDescription;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * A segment whose deletion or removed bytes are in their grace period. All its bytes from {@code startOffset} to {@code length} are stored.
@@ -11,6 +13,7 @@ import java.util.List;
  * @param held whether a hold suspends the end of the grace periods
  * @param removals not empty, and in offset order
  * @param importOpen whether it is a copy that was deleted before its restore or recovery had finished
+ * @param copyToken see {@link #isCompleteCopyOf}
  */
 public record RecoverableSegment(
         long segmentId,
@@ -20,7 +23,8 @@ public record RecoverableSegment(
         long length,
         boolean held,
         List<Removal> removals,
-        boolean importOpen) {
+        boolean importOpen,
+        long copyToken) {
     /**
      * A removed range, or several that followed each other closely, with the bytes that have expired after it.
      *
@@ -51,7 +55,23 @@ public record RecoverableSegment(
                 offset + Math.min(maxLength, length - offset),
                 held,
                 removals,
-                importOpen);
+                importOpen,
+                copyToken);
+    }
+
+    /** Returns whether this segment is a finished recovery of {@code source}, and still has all its bytes. */
+    public boolean isCompleteCopyOf(RecoverableSegment source) {
+        return copyToken == source.computeRecoveryId(/* removedOnly= */ false).getLeastSignificantBits()
+                && startOffset <= source.startOffset
+                && length >= source.length;
+    }
+
+    /** The end of the last removal advances with retention, which must not prevent a repeated recovery. */
+    UUID computeRecoveryId(boolean removedOnly) {
+        return UUID.nameUUIDFromBytes(
+                List.of(segmentId, startOffset, getLastRemoval().startOffset(), removedOnly)
+                        .toString()
+                        .getBytes(StandardCharsets.UTF_8));
     }
 
     /** Returns the end of the removed bytes, within the selected range. */
@@ -75,6 +95,7 @@ public record RecoverableSegment(
                                 removal.getTimeMillis(),
                                 removal.getEndTimeMillis()))
                         .toList(),
-                segment.getImportOpen());
+                segment.getImportOpen(),
+                segment.getCopyToken());
     }
 }

@@ -14,6 +14,7 @@ import io.epochstore.protocol.v1.MeasureUsageResponse;
 import io.epochstore.protocol.v1.ProtectionResponse;
 import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.ScrubContainerRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -106,15 +107,26 @@ public final class RemovalClient {
     }
 
     /**
-     * Copies {@code source} into a new, unsealed segment without retention limits, which has the same offsets, commit times and
-     * attributes. The copy is visible while it fills, and must not be changed meanwhile. A repeated call continues it.
+     * Copies {@code source} into a new, unsealed segment without retention limits, which has the same offsets, commit times,
+     * attributes and writers. The copy is readable while it fills, and refuses other changes. The grace period does not end meanwhile.
+     * A repeated call continues it.
      *
      * @param removedOnly whether the copy ends with the last removal, and not at the length of {@code source}
      * @throws RequestRefusedException with {@link ErrorReason#SEGMENT_EXISTS} if another segment has {@code newName}
      */
     public SegmentInfo recoverSegment(
             RecoverableSegment source, String newName, boolean removedOnly, LongConsumer onBytesCopied) {
-        return new SegmentRecovery(client, calls, source, removedOnly).copySegment(newName, onBytesCopied);
+        GraceRenewal renewal = keepRecoverable(source, Duration.ZERO);
+        try (renewal) {
+            return new SegmentRecovery(client, calls, source, removedOnly).copySegment(newName, onBytesCopied);
+        }
+    }
+
+    /** Renews the grace periods of {@code source} from {@code delay} on, until the result is closed: for a segment that awaits its recovery. */
+    public GraceRenewal keepRecoverable(RecoverableSegment source, Duration delay) {
+        var renewal = new GraceRenewal(calls, source.segmentId());
+        renewal.scheduleRenewal(delay);
+        return renewal;
     }
 
     /**

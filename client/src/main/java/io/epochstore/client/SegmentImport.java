@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import io.epochstore.protocol.v1.BeginImportRequest;
+import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ImportCompletion;
 import io.epochstore.protocol.v1.ImportMetadataRequest;
 import io.epochstore.protocol.v1.SetRetentionRequest;
@@ -28,9 +29,17 @@ public record SegmentImport(EpochstoreClient client, UUID importId) {
                 .thenCompose(client::getSegmentInfo);
     }
 
-    /** Returns whether the import that {@link #begin} has returned is unfinished. A node of format 8 shows that only by the policy's version. */
-    public static boolean isOpen(SegmentInfo segment) {
-        return segment.importOpen() || segment.retentionVersion() == FIRST_RETENTION_VERSION;
+    /** Returns whether the import that {@link #begin} has returned is unfinished. A node of format 8 shows that only by accepting metadata. */
+    public CompletableFuture<Boolean> isOpen(SegmentInfo segment) {
+        if (segment.importOpen() || segment.retentionVersion() > FIRST_RETENTION_VERSION) {
+            return CompletableFuture.completedFuture(segment.importOpen());
+        }
+        return importMetadata(ImportMetadataRequest.newBuilder().setSegmentId(segment.segmentId()))
+                .thenApply(unused -> true)
+                .exceptionallyCompose(failure -> failure.getCause() instanceof RequestRefusedException refusal
+                                && refusal.getReason() == ErrorReason.SEGMENT_EXISTS
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     public CompletableFuture<Void> importMetadata(ImportMetadataRequest.Builder request) {

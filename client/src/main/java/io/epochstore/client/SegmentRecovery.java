@@ -1,7 +1,6 @@
 package io.epochstore.client;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -25,12 +24,11 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 
 /**
- * Copies a recoverable segment into a new one, with its offsets, commit times and attributes. The bytes are appended, since a chunk's
+ * Copies a recoverable segment into a new one, with its offsets, commit times, attributes and writers. The bytes are appended, since a chunk's
  * checksums bind it to its segment id. One thread uses it; its methods block.
  *
  * <p>The creation token and the writer id depend only on the source, so a repeated recovery continues after its last append.
@@ -66,19 +64,12 @@ final class SegmentRecovery {
         this.source = source;
         containerId = Routing.getContainerOfSegment(source.segmentId());
         endOffset = removedOnly ? source.getRemovedEndOffset() : source.length();
-        // The end of the last removal advances with retention, which must not prevent a repeated recovery.
-        String identity = List.of(
-                        source.segmentId(),
-                        source.startOffset(),
-                        source.getLastRemoval().startOffset(),
-                        removedOnly)
-                .toString();
-        requests = new SegmentImport(client, UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)));
+        requests = new SegmentImport(client, source.computeRecoveryId(removedOnly));
     }
 
     SegmentInfo copySegment(String name, LongConsumer onBytesCopied) {
         SegmentInfo begun = calls.awaitResult(requests.begin(name, source.startOffset()));
-        if (!SegmentImport.isOpen(begun)) {
+        if (!calls.awaitResult(requests.isOpen(begun))) {
             return requireFinished(begun);
         }
         long segmentId = begun.segmentId();
@@ -91,7 +82,7 @@ final class SegmentRecovery {
             for (long offset = source.startOffset(); offset < endOffset; ) {
                 offset = copyPage(offset, writer, onBytesCopied);
             }
-            copyAttributes(segmentId);
+            copyAttributesAndWriters(segmentId);
             // The source's policy may be the mistake that is being undone.
             SegmentInfo copy =
                     calls.awaitResult(requests.finish(segmentId, /* seal= */ false, RetentionPolicy.KEEP_ALL));
@@ -183,20 +174,24 @@ final class SegmentRecovery {
         }
     }
 
-    private void copyAttributes(long segmentId) {
+    private void copyAttributesAndWriters(long segmentId) {
         ExportAttributesRequest.Builder request = ExportAttributesRequest.newBuilder()
                 .setSegmentId(source.segmentId())
                 .setEndOffset(endOffset);
         while (true) {
-            List<ImportMetadataRequest.ImportedAttribute> page = calls.awaitResult(
-                            calls.sendRequest(containerId, EXPORT_ATTRIBUTES, request.build()))
-                    .getAttributesList();
-            if (page.isEmpty()) {
+            ExportAttributesResponse page =
+                    calls.awaitResult(calls.sendRequest(containerId, EXPORT_ATTRIBUTES, request.build()));
+            if (page.getAttributesCount() > 0) {
+                request.setPrevious(page.getAttributes(page.getAttributesCount() - 1));
+            } else if (page.getWritersCount() > 0) {
+                request.setPreviousWriter(page.getWriters(page.getWritersCount() - 1));
+            } else {
                 return;
             }
-            importMetadata(
-                    ImportMetadataRequest.newBuilder().setSegmentId(segmentId).addAllAttributes(page));
-            request.setPrevious(page.get(page.size() - 1));
+            importMetadata(ImportMetadataRequest.newBuilder()
+                    .setSegmentId(segmentId)
+                    .addAllAttributes(page.getAttributesList())
+                    .addAllWriters(page.getWritersList()));
         }
     }
 

@@ -10,6 +10,7 @@ import io.epochstore.core.format.metadata.ImportState;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.state.segment.SegmentTransition;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * can be merged in any order, and an operation can be applied twice. Not thread-safe.
  */
 final class SegmentDraft {
+    private static final Comparator<GracePeriods> GRACE_ORDER =
+            Comparator.comparingLong(GracePeriods::getEndOffset).thenComparingLong(GracePeriods::renewalCount);
+
     /** What a lost object may have changed. */
     private enum Unproved {
         /** The length, or whether the segment is sealed. */
@@ -195,13 +199,13 @@ final class SegmentDraft {
     /** Merges one version of the segment's row. The name of the first one stays. */
     void mergeRow(SegmentRow other) {
         SegmentRow laterPolicy = other.retentionVersion() > row.retentionVersion() ? other : row;
-        GracePeriods laterGrace =
-                other.grace().getEndOffset() > row.grace().getEndOffset() ? other.grace() : row.grace();
+        GracePeriods laterGrace = GRACE_ORDER.compare(other.grace(), row.grace()) > 0 ? other.grace() : row.grace();
         long discardedOffset = Math.max(getDiscardedOffset(row), getDiscardedOffset(other));
         row = laterPolicy.toBuilder()
                 .setGrace(new GracePeriods(
                         laterGrace.withoutBytesBelow(discardedOffset).removals(),
-                        laterPolicy.grace().retentionShortened()))
+                        laterPolicy.grace().retentionShortened(),
+                        laterGrace.renewalCount()))
                 .setName(findName().orElse(other.name()))
                 .setImportState(
                         laterPolicy.canOpenImport()
@@ -252,7 +256,9 @@ final class SegmentDraft {
             if (operation instanceof LogOperation.TruncateSegment truncate) {
                 raiseStartOffset(truncate.startOffset());
             } else if (!(operation instanceof LogOperation.CreateSegment)
-                    && (!isDeleted() || operation instanceof LogOperation.EndGrace)) {
+                    && (!isDeleted()
+                            || operation instanceof LogOperation.EndGrace
+                            || operation instanceof LogOperation.RenewGrace)) {
                 long discardedOffset = getDiscardedOffset(row);
                 row = SegmentTransition.apply(row, operation, section.header().commitTimeMillis());
                 // The row may be newer than the operation.

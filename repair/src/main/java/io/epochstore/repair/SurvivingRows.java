@@ -398,6 +398,8 @@ final class SurvivingRows {
             }
             if (operation instanceof LogOperation.OpenWriter open) {
                 nextSerial = Math.max(nextSerial, open.generation() + 1);
+            } else if (operation instanceof LogOperation.ImportWriter imported) {
+                nextSerial = Math.max(nextSerial, imported.generation() + 1);
             }
         });
     }

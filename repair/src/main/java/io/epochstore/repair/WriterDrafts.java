@@ -60,6 +60,9 @@ final class WriterDrafts {
             case LogOperation.RemoveWriter _ -> writers.remove(operation.getWriterKey());
             case LogOperation.OpenWriter open ->
                 advanceWriter(open, open.generation(), open.lastSequence(), commitTimeMillis);
+            case LogOperation.ImportWriter imported ->
+                advanceWriter(
+                        imported, imported.generation(), imported.progress().lastSequence(), commitTimeMillis);
             case LogOperation.AppendData append ->
                 advanceWriter(append, append.generation(), append.sequence(), commitTimeMillis);
         }

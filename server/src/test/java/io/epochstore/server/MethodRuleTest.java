@@ -71,6 +71,7 @@ class MethodRuleTest {
             "OpenWriter",
             "ReleasePin",
             "RemoveWriter",
+            "RenewGracePeriods",
             "RenewPin",
             "RunMaintenance",
             "ScrubContainer",

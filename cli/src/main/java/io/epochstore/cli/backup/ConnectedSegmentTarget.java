@@ -12,6 +12,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentImports;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ImportMetadataRequest;
+import io.epochstore.server.rpc.RemovalMessages;
 import java.io.Writer;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -21,11 +22,11 @@ import java.util.concurrent.CompletionException;
 record ConnectedSegmentTarget(EpochstoreClient client) implements SegmentTarget {
     @Override
     public Copy beginImport(String name, long startOffset, UUID importId) {
-        SegmentInfo segment =
-                new SegmentImport(client, importId).begin(name, startOffset).join();
+        var requests = new SegmentImport(client, importId);
+        SegmentInfo segment = requests.begin(name, startOffset).join();
         return new Copy(
                 segment.segmentId(),
-                SegmentImport.isOpen(segment),
+                requests.isOpen(segment).join(),
                 segment.startOffset(),
                 segment.length(),
                 segment.sealed(),
@@ -57,6 +58,7 @@ record ConnectedSegmentTarget(EpochstoreClient client) implements SegmentTarget 
                 .forEach(time -> request.addCommitTimesBuilder()
                         .setEndOffset(time.endOffset())
                         .setTimeMillis(time.timeMillis()));
+        metadata.writers().forEach(writer -> request.addWriters(RemovalMessages.toMessage(writer)));
         new SegmentImport(client, importId).importMetadata(request).join();
     }
 

@@ -43,7 +43,7 @@ final class SegmentRestoreOptions {
     @Option(
             names = "--keep-all",
             description =
-                    "Omit the retention policy, which would at once remove whatever has expired since the backup.")
+                    "Omit the retention policy. By default, it is omitted only if it would at once remove restored bytes.")
     private boolean keepAll;
 
     @Option(
@@ -84,7 +84,7 @@ final class SegmentRestoreOptions {
                                 source.version(),
                                 segment,
                                 new ConnectedSegmentTarget(client),
-                                repository.getEnvironment().scheduler(),
+                                repository.getEnvironment(),
                                 copy.getProgress()));
             }
             restores.forEach((name, restore) -> restore.verifyName(name));
@@ -92,19 +92,23 @@ final class SegmentRestoreOptions {
                 SegmentRestore.Result result = restore.restoreSegment(name);
                 printer.printResult(
                         result,
-                        "%s segment %s from backup %s, with id %s and the offsets %s to %s"
+                        "%s segment %s from backup %s, with id %s and the offsets %s to %s%s"
                                 .formatted(
                                         result.alreadyRestored() ? "An earlier run has restored" : "Restored",
                                         name,
                                         backup.backupId(),
                                         result.segmentId(),
                                         result.startOffset(),
-                                        result.length()));
+                                        result.length(),
+                                        result.retentionOmitted()
+                                                ? ". It has no retention limits, since those of the backup would remove restored bytes; set them with 'segment retention'"
+                                                : ""));
             });
             KafkaTopicRecovery.recoverTopics(
                     client,
                     restores.keySet(),
                     keepAll,
+                    (name, policy) -> Objects.requireNonNull(restores.get(name)).wouldRemoveBytes(policy),
                     name -> findSegment(repository, backup, name).isEmpty(),
                     printer);
         }

@@ -13,20 +13,28 @@ import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.cli.output.TextTable;
 import io.epochstore.cli.recovery.KafkaTopicRecovery;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.GraceRenewal;
 import io.epochstore.client.RecoverableSegment;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentSelector;
+import io.epochstore.protocol.UserText;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,6 +54,9 @@ public final class RecoverCommand implements Runnable {
     /** The most that one recovery buffers: its reads, and one append. */
     private static final int MAX_SEGMENT_BUFFER_BYTES = 32 << 20;
 
+    /** Exceeds any plausible error of this machine's clock. */
+    private static final Duration RENEWAL_MARGIN = Duration.ofHours(1);
+
     @Spec
     private CommandSpec command;
 
@@ -58,8 +69,9 @@ public final class RecoverCommand implements Runnable {
     @Option(
             names = "--id",
             paramLabel = "ID",
-            description = "Choose among the segments that have had NAME; by default, the one that was removed last.")
-    private @Nullable Long segmentId;
+            description =
+                    "Recover only this segment. Needed if several with bytes have had one name. Repeatable with --prefix.")
+    private Set<Long> segmentIds = new HashSet<>();
 
     @Option(
             names = "--as",
@@ -105,8 +117,8 @@ public final class RecoverCommand implements Runnable {
     public void run() {
         checkArgument((name == null) != (prefix == null), "give either NAME or --prefix");
         checkArgument(
-                prefix == null || (newName == null && segmentId == null && offset == null && maxLength == null),
-                "--as, --id, --offset and --length need NAME; with --prefix, use --suffix");
+                prefix == null || (newName == null && offset == null && maxLength == null),
+                "--as, --offset and --length need NAME; with --prefix, use --suffix");
         var selector = new SegmentSelector(
                 SegmentName.requireDecoded(requireNonNull(name == null ? prefix : name)), prefix != null);
         var failures = new FailureTally(command, /* singleSegment= */ prefix == null);
@@ -116,13 +128,17 @@ public final class RecoverCommand implements Runnable {
             ExecutorService workers = Executors.newFixedThreadPool(
                     MAX_CONCURRENT_SEGMENTS, Thread.ofVirtual().factory());
             List<String> recoveredNames = Collections.synchronizedList(new ArrayList<>());
+            List<RecoverableSegment> sources = selectSources(client, selector, failures);
+            Map<Long, GraceRenewal> renewals = dryRun ? Map.of() : renewWhileQueued(client, sources);
             try {
                 new BulkRun(command, failures)
                         .sendRequests(
                                 "Recovering",
-                                selectSources(client, selector, failures),
+                                sources,
                                 RecoverableSegment::name,
-                                source -> CompletableFuture.supplyAsync(() -> recoverSegment(client, source), workers),
+                                source -> CompletableFuture.supplyAsync(() -> recoverSegment(client, source), workers)
+                                        .whenComplete((_, _) -> Optional.ofNullable(renewals.get(source.segmentId()))
+                                                .ifPresent(GraceRenewal::close)),
                                 result -> {
                                     printResult(result);
                                     recoveredNames.add(result.name());
@@ -135,6 +151,19 @@ public final class RecoverCommand implements Runnable {
             }
         }
         failures.throwIfFailed();
+    }
+
+    /** A running recovery renews the grace period of its source. This does so for one that is still queued near the end of its period. */
+    private static Map<Long, GraceRenewal> renewWhileQueued(EpochstoreClient client, List<RecoverableSegment> sources) {
+        long timeMillis = System.currentTimeMillis() + RENEWAL_MARGIN.toMillis();
+        return sources.stream()
+                .collect(Collectors.toMap(
+                        RecoverableSegment::segmentId,
+                        source -> client.getRemovals()
+                                .keepRecoverable(
+                                        source,
+                                        Duration.ofMillis(Math.max(
+                                                0, source.removals().getFirst().endTimeMillis() - timeMillis)))));
     }
 
     private void printResult(Result result) {
@@ -151,18 +180,44 @@ public final class RecoverCommand implements Runnable {
 
     private List<RecoverableSegment> selectSources(
             EpochstoreClient client, SegmentSelector selector, FailureTally failures) {
-        Map<String, RecoverableSegment> latestByName = new TreeMap<>();
-        client.getRemovals().listRecoverable(selector).stream()
-                .filter(source -> segmentId == null || source.segmentId() == segmentId)
-                .forEach(source -> latestByName.put(source.name(), source));
-        if (latestByName.isEmpty()) {
+        Map<String, List<RecoverableSegment>> segmentsByName = client.getRemovals().listRecoverable(selector).stream()
+                .filter(source -> segmentIds.isEmpty() || segmentIds.contains(source.segmentId()))
+                .collect(Collectors.groupingBy(RecoverableSegment::name, TreeMap::new, Collectors.toList()));
+        Set<Long> absentIds = new TreeSet<>(segmentIds);
+        segmentsByName.values().forEach(segments -> segments.forEach(segment -> absentIds.remove(segment.segmentId())));
+        if (!absentIds.isEmpty()) {
+            throw new CommandFailedException(
+                    ExitCodes.NOT_FOUND,
+                    "no recoverable segment of %s has an id in %s"
+                            .formatted(HoldCommands.describeSelector(selector), absentIds));
+        }
+        if (segmentsByName.isEmpty()) {
             throw new CommandFailedException(
                     ExitCodes.NOT_FOUND,
                     "nothing of %s is recoverable; see 'segment recoverable'"
                             .formatted(HoldCommands.describeSelector(selector)));
         }
         List<RecoverableSegment> sources = new ArrayList<>();
-        for (RecoverableSegment source : latestByName.values()) {
+        for (List<RecoverableSegment> segments : segmentsByName.values()) {
+            RecoverableSegment source;
+            try {
+                source = RecoverySources.chooseSource(segments, /* selectedById= */ !segmentIds.isEmpty());
+            } catch (CommandFailedException ambiguity) {
+                failures.recordFailure(segments.getFirst().name(), ambiguity);
+                continue;
+            }
+            if (segments.size() > 1) {
+                command.commandLine()
+                        .getErr()
+                        .println(UserText.sanitizeText(
+                                "epochstore: using segment %s of the name '%s'; --id selects another of %s"
+                                        .formatted(
+                                                source.segmentId(),
+                                                source.name(),
+                                                segments.stream()
+                                                        .map(RecoverableSegment::segmentId)
+                                                        .toList())));
+            }
             if (getNewName(source).equals(source.name()) && !source.deleted()) {
                 failures.recordFailure(
                         source.name(),
@@ -182,13 +237,9 @@ public final class RecoverCommand implements Runnable {
     }
 
     private Result recoverSegment(EpochstoreClient client, RecoverableSegment source) {
+        long endOffset = removedOnly ? source.getRemovedEndOffset() : source.length();
         if (dryRun) {
-            return new Result(
-                    source.name(),
-                    getNewName(source),
-                    0,
-                    source.startOffset(),
-                    removedOnly ? source.getRemovedEndOffset() : source.length());
+            return new Result(source.name(), getNewName(source), 0, source.startOffset(), endOffset);
         }
         int sizeBytes = (int) Math.min(source.length() - source.startOffset(), MAX_SEGMENT_BUFFER_BYTES);
         SegmentInfo copy;
@@ -198,6 +249,7 @@ public final class RecoverCommand implements Runnable {
         } finally {
             bufferBytes.release(sizeBytes);
         }
-        return new Result(source.name(), copy.name(), copy.segmentId(), copy.startOffset(), copy.length());
+        return new Result(
+                source.name(), copy.name(), copy.segmentId(), source.startOffset(), Math.min(copy.length(), endOffset));
     }
 }

@@ -5,6 +5,7 @@ import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.core.api.KafkaSegments;
+import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.kafka.topic.SegmentPrefix;
 import io.epochstore.kafka.topic.TopicRecovery;
 import io.epochstore.kafka.topic.TopicRecovery.Result;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.ApiException;
@@ -31,14 +33,15 @@ public final class KafkaTopicRecovery {
 
     /** Call it after segments were recovered. Prints a message for each topic that they belong to, unless that exists already. */
     public static void recoverTopics(EpochstoreClient client, Collection<String> segmentNames, ResultPrinter printer) {
-        recoverTopics(client, segmentNames, /* removesLimits= */ false, _ -> false, printer);
+        recoverTopics(client, segmentNames, /* removesLimits= */ false, (_, _) -> false, _ -> false, printer);
     }
 
-    /** Like the other overload, with the parameters of {@link TopicRecovery#recoverTopic}. */
+    /** Like the other overload, with the parameters of {@link TopicRecovery#recoverTopic}. A topic also returns without limits if {@code wouldRemoveBytes} holds for them and one of its segments. */
     public static void recoverTopics(
             EpochstoreClient client,
             Collection<String> segmentNames,
             boolean removesLimits,
+            BiPredicate<String, RetentionPolicy> wouldRemoveBytes,
             Predicate<String> isAbsentFromSource,
             ResultPrinter printer) {
         List<SegmentPrefix> prefixes = segmentNames.stream()
@@ -52,6 +55,12 @@ public final class KafkaTopicRecovery {
         Scheduler scheduler = SystemEnvironment.create().scheduler();
         var recovery = new TopicRecovery(new ClientSegmentAccess(client, scheduler), scheduler);
         try {
+            Predicate<SegmentPrefix> losesBytes = prefix -> recovery.findPendingRetention(prefix, NO_DEADLINE)
+                    .filter(policy -> segmentNames.stream()
+                            .anyMatch(name -> KafkaSegments.isPartition(name)
+                                    && SegmentPrefix.ofPartition(name).equals(prefix)
+                                    && wouldRemoveBytes.test(name, policy)))
+                    .isPresent();
             // Of several deleted topics of one name, the latest returns.
             Set<SegmentPrefix> latest = prefixes.stream()
                     .filter(prefix -> recovery.isLatest(prefix, NO_DEADLINE))
@@ -60,7 +69,11 @@ public final class KafkaTopicRecovery {
                     .sorted(Comparator.comparing(prefix -> !latest.contains(prefix)))
                     .forEach(prefix -> describeResult(
                                     prefix,
-                                    recovery.recoverTopic(prefix, removesLimits, isAbsentFromSource, NO_DEADLINE))
+                                    recovery.recoverTopic(
+                                            prefix,
+                                            removesLimits || losesBytes.test(prefix),
+                                            isAbsentFromSource,
+                                            NO_DEADLINE))
                             .ifPresent(message -> printer.printResult(Map.of("kafkaTopic", message), message)));
         } catch (ApiException refusal) {
             throw new CommandFailedException(ExitCodes.CONFLICT, refusal.getMessage() + ", and repeat this command");
@@ -91,13 +104,14 @@ public final class KafkaTopicRecovery {
                 Optional.of("The Kafka topic '%s' returns when %d more of its partitions are restored, such as %s"
                         .formatted(name, missingNames.size(), missingNames.getFirst()));
             case Result.Recovered(var topic, int emptyCount) ->
-                Optional.of("The Kafka topic '%s' exists again, with %d partitions%s"
+                Optional.of("The Kafka topic '%s' exists again, with %d partitions%s%s"
                         .formatted(
                                 topic.name(),
                                 topic.partitionCount(),
                                 emptyCount == 0
                                         ? ""
-                                        : "; %d are empty, since the backup lacks them".formatted(emptyCount)));
+                                        : "; %d are empty, since the backup lacks them".formatted(emptyCount),
+                                topic.config().hasLimits() ? "" : ". It has no retention limits"));
         };
     }
 }

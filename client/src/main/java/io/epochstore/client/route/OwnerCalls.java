@@ -51,6 +51,11 @@ public final class OwnerCalls {
         return isPrefix ? listContainerIds() : List.of(getContainerOfName(name));
     }
 
+    /** Runs {@code task} on the event loop after {@code delay}. */
+    public void scheduleTask(Duration delay, Runnable task) {
+        dispatcher.getLoop().execute(() -> dispatcher.getLoop().schedule(delay, task));
+    }
+
     /** Returns a positive random value. */
     public long createToken() {
         return Math.max(1, dispatcher.getLoop().createToken() >>> 1);

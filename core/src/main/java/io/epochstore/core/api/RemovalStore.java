@@ -1,7 +1,9 @@
 package io.epochstore.core.api;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** The bytes that one container has removed and still stores. Thread-safe and non-blocking. Every call is idempotent. */
@@ -14,6 +16,7 @@ public interface RemovalStore {
      *
      * @param held whether a hold suspends the end of the grace periods
      * @param importOpen whether it is an unfinished copy
+     * @param copyToken the creation token, by which a client recognizes its finished copy; 0 while it would permit an import
      */
     record Recoverable(
             long segmentId,
@@ -23,7 +26,8 @@ public interface RemovalStore {
             long length,
             boolean held,
             List<Removal> removals,
-            boolean importOpen) {}
+            boolean importOpen,
+            long copyToken) {}
 
     /** Part of a result. {@code nextCursor} continues it, or is 0 after the last page. A page may be empty. */
     record Page<T>(List<T> items, long nextCursor) {}
@@ -77,6 +81,12 @@ public interface RemovalStore {
     /** Returns the next attributes for a copy of the segment that ends at {@code endOffset}. The result is empty after the last. */
     CompletableFuture<List<Attribute>> exportAttributes(
             long segmentId, long endOffset, Optional<AttributeKey> afterKey);
+
+    /** Like {@link #exportAttributes}, which must precede it, for the writers that have appended only below {@code endOffset}. */
+    CompletableFuture<List<WriterProgress>> exportWriters(long segmentId, long endOffset, Optional<UUID> afterId);
+
+    /** Lets the grace periods of a segment last for at least the returned duration. Fails with {@code SEGMENT_NOT_FOUND} if it has none. */
+    CompletableFuture<Duration> renewGracePeriods(long segmentId);
 
     /** Deletes a segment without a grace period, and ends those that it has. Succeeds if it does not exist. */
     CompletableFuture<Void> discardSegment(long segmentId);

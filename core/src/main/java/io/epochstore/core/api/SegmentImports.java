@@ -19,12 +19,24 @@ public interface SegmentImports {
      * @param attributes at most {@link #MAX_ATTRIBUTE_COUNT}, with {@link #MAX_ATTRIBUTE_BYTES} of values, in any namespace
      * @param commitTimes at most {@link #MAX_COMMIT_TIME_COUNT}, in ascending order. They describe the appended bytes from
      *     {@code startOffset} on, and can only lower their times
+     * @param writers at most {@link #MAX_WRITER_COUNT}, with {@link Limits#MAX_UNACKNOWLEDGED_APPENDS} recent appends in all. They follow
+     *     their appends, and change no writer that exists
      */
-    record Metadata(List<Attribute> attributes, long startOffset, List<CommitTime> commitTimes) {
+    record Metadata(
+            List<Attribute> attributes, long startOffset, List<CommitTime> commitTimes, List<WriterProgress> writers) {
         public static final Metadata NONE = new Metadata(List.of(), 0, List.of());
         public static final int MAX_ATTRIBUTE_COUNT = 1024;
         public static final int MAX_ATTRIBUTE_BYTES = 32 << 10;
         public static final int MAX_COMMIT_TIME_COUNT = 2048;
+        public static final int MAX_WRITER_COUNT = 256;
+
+        public Metadata(List<Attribute> attributes, long startOffset, List<CommitTime> commitTimes) {
+            this(attributes, startOffset, commitTimes, List.of());
+        }
+
+        public static Metadata ofWriters(List<WriterProgress> writers) {
+            return new Metadata(List.of(), 0, List.of(), writers);
+        }
     }
 
     /**

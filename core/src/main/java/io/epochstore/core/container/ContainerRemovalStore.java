@@ -4,11 +4,15 @@ import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.RemovalStore;
 import io.epochstore.core.api.SegmentImports;
+import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.read.query.RecoveryQueries;
 import io.epochstore.core.write.command.DiscardCommand;
+import io.epochstore.core.write.command.RenewGraceCommand;
 import io.epochstore.runtime.Futures;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,6 +40,17 @@ record ContainerRemovalStore(SegmentContainer container) implements RemovalStore
         Function<RecoveryQueries, List<Attribute>> query =
                 queries -> queries.exportAttributes(segmentId, endOffset, afterKey);
         return afterKey.isEmpty() ? submitAfterCheckpoint(query) : submitQuery(query);
+    }
+
+    @Override
+    public CompletableFuture<List<WriterProgress>> exportWriters(
+            long segmentId, long endOffset, Optional<UUID> afterId) {
+        return submitQuery(queries -> queries.exportWriters(segmentId, endOffset, afterId));
+    }
+
+    @Override
+    public CompletableFuture<Duration> renewGracePeriods(long segmentId) {
+        return container.submitCommand(new RenewGraceCommand(segmentId, container.gracePeriod()));
     }
 
     @Override

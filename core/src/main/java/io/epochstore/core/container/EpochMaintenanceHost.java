@@ -98,9 +98,10 @@ record EpochMaintenanceHost(
     }
 
     @Override
-    public CompletableFuture<Void> truncateForRetention(long segmentId, long offset, RetentionPolicy expectedPolicy) {
-        return submitRemoval(
-                SegmentCommand.forRetentionTruncate(segmentId, offset, expectedPolicy, context.epoch(), gracePeriod));
+    public CompletableFuture<Void> truncateForRetention(
+            long segmentId, long offset, RetentionPolicy expectedPolicy, boolean hasSafeTime) {
+        return submitRemoval(SegmentCommand.forRetentionTruncate(
+                segmentId, offset, expectedPolicy, hasSafeTime, context.epoch(), gracePeriod));
     }
 
     @Override
@@ -109,8 +110,8 @@ record EpochMaintenanceHost(
     }
 
     @Override
-    public CompletableFuture<Void> endGracePeriods(long segmentId, long offset) {
-        return submitRemoval(DiscardCommand.forExpiry(segmentId, offset, context.epoch()));
+    public CompletableFuture<Void> endGracePeriods(long segmentId, long offset, long renewalCount) {
+        return submitRemoval(DiscardCommand.forExpiry(segmentId, offset, renewalCount, context.epoch()));
     }
 
     @Override

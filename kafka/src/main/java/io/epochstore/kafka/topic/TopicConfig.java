@@ -114,7 +114,7 @@ public record TopicConfig(ImmutableSortedMap<String, String> overrides) {
         return new RetentionPolicy(limits.getMaxAgeMillis(), limits.getMaxSizeBytes());
     }
 
-    boolean hasLimits() {
+    public boolean hasLimits() {
         return !toPolicy().equals(RetentionPolicy.KEEP_ALL);
     }
 

@@ -1,5 +1,6 @@
 package io.epochstore.kafka.topic;
 
+import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
@@ -49,6 +50,13 @@ public final class TopicRecovery {
                 .flatMap(entry -> entries.readEntry(entry.name(), deadline))
                 .filter(prefix::belongsTo)
                 .isPresent();
+    }
+
+    /** Returns the limits that a recovery would apply to the segments under {@code prefix}; empty if their topic is active or unknown. */
+    public Optional<RetentionPolicy> findPendingRetention(SegmentPrefix prefix, Deadline deadline) {
+        return entries.findBySegmentPrefix(prefix, deadline)
+                .filter(entry -> !entry.isActive())
+                .map(entry -> entry.config().toPolicy());
     }
 
     /**

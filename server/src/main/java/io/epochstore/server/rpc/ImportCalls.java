@@ -59,6 +59,9 @@ record ImportCalls(RequestRouter router, CallContext call) {
                 request.getStartOffset(),
                 request.getCommitTimesList().stream()
                         .map(time -> new SegmentImports.CommitTime(time.getEndOffset(), time.getTimeMillis()))
+                        .toList(),
+                request.getWritersList().stream()
+                        .map(RemovalMessages::toProgress)
                         .toList());
     }
 }

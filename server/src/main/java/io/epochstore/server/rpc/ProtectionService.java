@@ -30,6 +30,8 @@ import io.epochstore.protocol.v1.ProtectionResponse;
 import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.ReadRecoverableRequest;
 import io.epochstore.protocol.v1.ReadRecoverableResponse;
+import io.epochstore.protocol.v1.RenewGracePeriodsRequest;
+import io.epochstore.protocol.v1.RenewGracePeriodsResponse;
 import io.epochstore.protocol.v1.RuleDescription;
 import io.epochstore.protocol.v1.RuleKey;
 import io.epochstore.protocol.v1.ScrubContainerRequest;
@@ -136,15 +138,41 @@ public final class ProtectionService extends ProtectionServiceGrpc.ProtectionSer
                 Routing.getContainerOfSegment(request.getSegmentId()),
                 METADATA_BYTES,
                 removals -> removals.exportAttributes(
-                        request.getSegmentId(),
-                        request.getEndOffset(),
-                        Optional.of(request.getPrevious())
-                                .filter(_ -> request.hasPrevious())
-                                .map(previous -> new AttributeKey(previous.getNamespaceId(), previous.getIndex()))),
-                attributes -> response.addAllAttributes(Lists.transform(attributes, RemovalMessages::toMessage))
-                        .build(),
+                                request.getSegmentId(),
+                                request.getEndOffset(),
+                                Optional.of(request.getPrevious())
+                                        .filter(_ -> request.hasPrevious())
+                                        .map(previous ->
+                                                new AttributeKey(previous.getNamespaceId(), previous.getIndex())))
+                        .thenCompose(attributes -> attributes.isEmpty()
+                                ? removals.exportWriters(
+                                                request.getSegmentId(),
+                                                request.getEndOffset(),
+                                                Optional.of(request.getPreviousWriter())
+                                                        .filter(_ -> request.hasPreviousWriter())
+                                                        .map(previous -> RemovalMessages.toProgress(previous)
+                                                                .writerId()))
+                                        .thenApply(writers -> ExportAttributesResponse.newBuilder()
+                                                .addAllWriters(Lists.transform(writers, RemovalMessages::toMessage)))
+                                : CompletableFuture.completedFuture(ExportAttributesResponse.newBuilder()
+                                        .addAllAttributes(Lists.transform(attributes, RemovalMessages::toMessage)))),
+                ExportAttributesResponse.Builder::build,
                 error -> response.setError(error).build(),
                 responses);
+    }
+
+    @Override
+    public void renewGracePeriods(
+            RenewGracePeriodsRequest request, StreamObserver<RenewGracePeriodsResponse> responses) {
+        RenewGracePeriodsResponse.Builder response = RenewGracePeriodsResponse.newBuilder();
+        router.dispatchRequest(
+                CallContext.capture(),
+                Routing.getContainerOfSegment(request.getSegmentId()),
+                container -> container.getRemovals().renewGracePeriods(request.getSegmentId()),
+                duration -> completeCall(
+                        responses,
+                        response.setDurationMillis(duration.toMillis()).build()),
+                error -> completeCall(responses, response.setError(error).build()));
     }
 
     @Override

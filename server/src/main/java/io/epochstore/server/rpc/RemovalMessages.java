@@ -1,18 +1,22 @@
 package io.epochstore.server.rpc;
 
+import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
+import io.epochstore.core.api.AppendDigest;
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.Removal;
 import io.epochstore.core.api.RemovalStore;
 import io.epochstore.core.api.SegmentImports;
+import io.epochstore.core.api.WriterProgress;
 import io.epochstore.protocol.v1.ImportMetadataRequest;
 import io.epochstore.protocol.v1.MeasureRemovedBytesResponse;
 import io.epochstore.protocol.v1.RecoverableDescription;
 import io.epochstore.protocol.v1.UsageDescription;
 import java.util.Locale;
+import java.util.UUID;
 
 /** Converts the results of a {@link RemovalStore} to the protocol's messages. */
-final class RemovalMessages {
+public final class RemovalMessages {
     private RemovalMessages() {}
 
     static RecoverableDescription toDescription(RemovalStore.Recoverable segment) {
@@ -23,7 +27,8 @@ final class RemovalMessages {
                 .setStartOffset(segment.startOffset())
                 .setLength(segment.length())
                 .setHeld(segment.held())
-                .setImportOpen(segment.importOpen());
+                .setImportOpen(segment.importOpen())
+                .setCopyToken(segment.copyToken());
         for (Removal removal : segment.removals()) {
             description
                     .addRemovalsBuilder()
@@ -60,6 +65,27 @@ final class RemovalMessages {
                 .setValue(ByteString.copyFrom(attribute.value().toByteArray()))
                 .setExpiryOffset(attribute.expiryOffset())
                 .build();
+    }
+
+    public static ImportMetadataRequest.ImportedWriter toMessage(WriterProgress writer) {
+        return ImportMetadataRequest.ImportedWriter.newBuilder()
+                .setWriterIdHigh(writer.writerId().getMostSignificantBits())
+                .setWriterIdLow(writer.writerId().getLeastSignificantBits())
+                .setLastSequence(writer.lastSequence())
+                .setDigestAppendCount(writer.digest().appendCount())
+                .setDigest(writer.digest().value())
+                .addAllRecentOffsets(writer.recentOffsets().asList())
+                .addAllRecentFingerprints(writer.recentFingerprints().asList())
+                .build();
+    }
+
+    static WriterProgress toProgress(ImportMetadataRequest.ImportedWriter writer) {
+        return new WriterProgress(
+                new UUID(writer.getWriterIdHigh(), writer.getWriterIdLow()),
+                writer.getLastSequence(),
+                new AppendDigest(writer.getDigestAppendCount(), writer.getDigest()),
+                ImmutableLongArray.copyOf(writer.getRecentOffsetsList()),
+                ImmutableLongArray.copyOf(writer.getRecentFingerprintsList()));
     }
 
     static MeasureRemovedBytesResponse toResponse(RemovalStore.RemovedBytes bytes) {

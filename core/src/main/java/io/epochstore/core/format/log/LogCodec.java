@@ -1,10 +1,13 @@
 package io.epochstore.core.format.log;
 
+import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.api.AppendColumns;
+import io.epochstore.core.api.AppendDigest;
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.format.layout.AttributeCodec;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
@@ -43,6 +46,8 @@ final class LogCodec {
     private static final int DEFER_GRACE = 29;
     private static final int END_GRACE = 30;
     private static final int OPEN_IMPORT = 31;
+    private static final int IMPORT_WRITER = 32;
+    private static final int RENEW_GRACE = 33;
 
     private static final int TYPICAL_OPERATION_BYTES = 48;
 
@@ -137,6 +142,18 @@ final class LogCodec {
             case LogOperation.DeferGrace _ -> writer.writeByte(DEFER_GRACE);
             case LogOperation.EndGrace end -> writer.writeByte(END_GRACE).writeVarLong(end.offset());
             case LogOperation.OpenImport open -> writer.writeByte(OPEN_IMPORT).writeBoolean(open.exclusive());
+            case LogOperation.ImportWriter(long _, long generation, WriterProgress progress) ->
+                writer.writeByte(IMPORT_WRITER)
+                        .writeVarLong(generation)
+                        .writeUuid(progress.writerId())
+                        .writeVarLong(progress.lastSequence())
+                        .writeVarLong(progress.digest().appendCount())
+                        .writeLong(progress.digest().value())
+                        .writeList(progress.recentOffsets().asList(), (offset, element) -> element.writeVarLong(offset))
+                        .writeList(
+                                progress.recentFingerprints().asList(),
+                                (fingerprint, element) -> element.writeVarLong(fingerprint));
+            case LogOperation.RenewGrace renew -> writer.writeByte(RENEW_GRACE).writeVarLong(renew.durationMillis());
             case SealSegment _ -> writer.writeByte(SEAL_SEGMENT);
             case TruncateSegment truncate -> writer.writeByte(TRUNCATE_SEGMENT).writeVarLong(truncate.startOffset());
             case DeleteSegment delete -> writer.writeByte(DELETE_SEGMENT).writeString(delete.name());
@@ -204,6 +221,9 @@ final class LogCodec {
             case DEFER_GRACE -> new LogOperation.DeferGrace(segmentId);
             case END_GRACE -> new LogOperation.EndGrace(segmentId, reader.readVarLong());
             case OPEN_IMPORT -> new LogOperation.OpenImport(segmentId, reader.readBoolean());
+            case IMPORT_WRITER ->
+                new LogOperation.ImportWriter(segmentId, reader.readVarLong(), readWriterProgress(reader));
+            case RENEW_GRACE -> new LogOperation.RenewGrace(segmentId, reader.readVarLong());
             case SEAL_SEGMENT -> new SealSegment(segmentId);
             case TRUNCATE_SEGMENT -> new TruncateSegment(segmentId, reader.readVarLong());
             case DELETE_SEGMENT -> new DeleteSegment(segmentId, reader.readString());
@@ -223,6 +243,21 @@ final class LogCodec {
 
     private static RetentionPolicy readRetention(BinaryReader reader) {
         return new RetentionPolicy(reader.readVarLong(), reader.readVarLong());
+    }
+
+    private static WriterProgress readWriterProgress(BinaryReader reader) {
+        var progress = new WriterProgress(
+                reader.readUuid(),
+                reader.readVarLong(),
+                new AppendDigest(reader.readVarLong(), reader.readLong()),
+                ImmutableLongArray.copyOf(reader.readList(BinaryReader::readVarLong)),
+                ImmutableLongArray.copyOf(reader.readList(BinaryReader::readVarLong)));
+        reader.check(
+                progress.recentOffsets().length()
+                        == progress.recentFingerprints().length(),
+                "the offsets and fingerprints of writer %s differ in number",
+                progress.writerId());
+        return progress;
     }
 
     private static AttributeRange readAttributeRange(BinaryReader reader) {

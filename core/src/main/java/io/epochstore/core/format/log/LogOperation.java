@@ -6,6 +6,7 @@ import io.epochstore.core.api.Removal;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.api.WriterProgress;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -56,6 +57,14 @@ public sealed interface LogOperation {
         }
     }
 
+    /** Creates a writer of a copy, which continues after the appends that it made to the original. */
+    record ImportWriter(long segmentId, long generation, WriterProgress progress) implements WriterOperation {
+        @Override
+        public UUID writerId() {
+            return progress.writerId();
+        }
+    }
+
     /** Deletes a writer's row. A later {@link OpenWriter} of its id starts at sequence 0. */
     record RemoveWriter(long segmentId, UUID writerId) implements WriterOperation {}
 
@@ -78,7 +87,10 @@ public sealed interface LogOperation {
     /** Gives the next truncation by retention a grace period, because a limit was shortened. */
     record DeferGrace(long segmentId) implements GraceOperation {}
 
-    /** Gives up the removed bytes below {@code offset}. No other operation can follow a deletion. */
+    /** Lets every grace period of the segment last for at least {@code durationMillis} after this commit. It can follow a deletion. */
+    record RenewGrace(long segmentId, long durationMillis) implements GraceOperation {}
+
+    /** Gives up the removed bytes below {@code offset}. It can follow a deletion. */
     record EndGrace(long segmentId, long offset) implements GraceOperation {}
 
     /** Marks a segment as an unfinished copy. If {@code exclusive}, only requests with its creation token may change it. */

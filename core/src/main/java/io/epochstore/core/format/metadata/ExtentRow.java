@@ -11,7 +11,7 @@ import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.format.layout.SegmentChunkKey;
 
 /**
- * A contiguous range of a segment that is stored in one chunk. It starts and ends at append boundaries, and the extents
+ * A contiguous range of a segment that is stored in one chunk. It starts and ends at append boundaries, apart from {@link TimeIndex#endsWithinAppend}, and the extents
  * of a segment never overlap.
  *
  * <p>A <em>damaged</em> extent has no verified copy of its bytes. It keeps their log chunk, and is readable whenever that

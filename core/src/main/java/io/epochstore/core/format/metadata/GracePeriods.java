@@ -14,9 +14,10 @@ import java.util.List;
  *
  * @param retentionShortened whether the next truncation by retention starts a grace period. It would end too early if it began with
  *     the change of the limit, since retention may be paused or suspended for longer
+ * @param renewalCount refuses an end that was computed before the latest renewal
  */
-public record GracePeriods(List<Removal> removals, boolean retentionShortened) {
-    public static final GracePeriods NONE = new GracePeriods(List.of(), false);
+public record GracePeriods(List<Removal> removals, boolean retentionShortened, long renewalCount) {
+    public static final GracePeriods NONE = new GracePeriods(List.of(), false, 0);
 
     /** Removals within the same such fraction of a grace period are joined, which bounds a row under frequent truncations. */
     private static final int INTERVALS_PER_PERIOD = 16;
@@ -60,7 +61,22 @@ public record GracePeriods(List<Removal> removals, boolean retentionShortened) {
     }
 
     public GracePeriods withShortenedRetention() {
-        return new GracePeriods(removals, true);
+        return new GracePeriods(removals, true, renewalCount);
+    }
+
+    /** Lets every period last until at least {@code endTimeMillis}. */
+    public GracePeriods withRenewal(long endTimeMillis) {
+        return new GracePeriods(
+                removals.stream()
+                        .map(removal -> new Removal(
+                                removal.cause(),
+                                removal.startOffset(),
+                                removal.endOffset(),
+                                removal.timeMillis(),
+                                Math.max(removal.graceMillis(), endTimeMillis - removal.timeMillis())))
+                        .toList(),
+                retentionShortened,
+                renewalCount + 1);
     }
 
     /** Adds the next removal. A repair may replay one that is already included, which has no effect. */
@@ -80,7 +96,7 @@ public record GracePeriods(List<Removal> removals, boolean retentionShortened) {
         } else {
             result.add(removal);
         }
-        return new GracePeriods(result, retentionShortened && removal.cause() != Removal.Cause.RETENTION);
+        return new GracePeriods(result, retentionShortened && removal.cause() != Removal.Cause.RETENTION, renewalCount);
     }
 
     /** Ends the grace period of the bytes below {@code offset}. */
@@ -95,7 +111,8 @@ public record GracePeriods(List<Removal> removals, boolean retentionShortened) {
                                 removal.timeMillis(),
                                 removal.graceMillis()))
                         .toList(),
-                retentionShortened);
+                retentionShortened,
+                renewalCount);
     }
 
     private static boolean isSameInterval(Removal earlier, Removal later) {
@@ -112,6 +129,9 @@ public record GracePeriods(List<Removal> removals, boolean retentionShortened) {
                                 .writeVarLong(removal.endOffset())
                                 .writeVarLong(removal.timeMillis())
                                 .writeVarLong(removal.graceMillis()));
+        if (renewalCount > 0) {
+            writer.writeVarLong(renewalCount);
+        }
     }
 
     static GracePeriods readFrom(BinaryReader reader) {
@@ -123,6 +143,7 @@ public record GracePeriods(List<Removal> removals, boolean retentionShortened) {
                         element.readVarLong(),
                         element.readVarLong(),
                         element.readVarLong())),
-                retentionShortened);
+                retentionShortened,
+                reader.hasRemaining() ? reader.readVarLong() : 0);
     }
 }

@@ -346,7 +346,8 @@ public sealed class MetadataView permits MetadataBatch {
                         codec.getExtentTimeBound(segmentId, timeMillis),
                         Table.EXTENTS.getEnd(segmentId))
                 .findFirst()
-                .map(codec::decodeExtent);
+                .map(codec::decodeExtent)
+                .flatMap(found -> bisectExtentsByTime(segmentId, Math.max(minOffset, found.startOffset()), timeMillis));
         // Commit times never decrease, so no earlier extent qualifies if this one starts before the time.
         boolean isFirst = stored.filter(extent ->
                         extent.startOffset() <= minOffset || extent.findOffsetByTime(timeMillis) > extent.startOffset())
@@ -358,6 +359,38 @@ public sealed class MetadataView permits MetadataBatch {
         return Stream.concat(stored.stream(), inline)
                 .mapToLong(extent -> Math.max(minOffset, extent.findOffsetByTime(timeMillis)))
                 .min();
+    }
+
+    /**
+     * Returns the first stored extent after {@code minOffset} whose last commit is at or after {@code timeMillis}. That is normally the first
+     * one. But an import lowers the times in the keys, so until a merge the seek by time can stop early, at a replaced row or its tombstone.
+     */
+    private Optional<ExtentRow> bisectExtentsByTime(long segmentId, long minOffset, long timeMillis) {
+        Optional<ExtentRow> result = findNextStoredExtent(segmentId, minOffset);
+        if (result.isEmpty() || result.get().getLastCommitTimeMillis() >= timeMillis) {
+            return result;
+        }
+        long lowOffset = result.get().getEndOffset();
+        long highOffset = getSegment(segmentId).map(SegmentRow::length).orElse(0L);
+        result = Optional.empty();
+        while (lowOffset < highOffset) {
+            long middleOffset = LongMath.mean(lowOffset, highOffset);
+            Optional<ExtentRow> extent = findNextStoredExtent(segmentId, middleOffset);
+            if (extent.isPresent() && extent.get().getLastCommitTimeMillis() < timeMillis) {
+                lowOffset = extent.get().getEndOffset();
+            } else {
+                highOffset = Math.min(
+                        middleOffset, extent.map(ExtentRow::startOffset).orElse(middleOffset));
+                result = extent;
+            }
+        }
+        return result;
+    }
+
+    private Optional<ExtentRow> findNextStoredExtent(long segmentId, long offset) {
+        return rows.scan(Table.EXTENTS.encodeKey(segmentId, offset + 1), Table.EXTENTS.getEnd(segmentId))
+                .findFirst()
+                .map(codec::decodeExtent);
     }
 
     /** Returns whether an extent references {@code key}. */

@@ -36,6 +36,7 @@ public final class RowCodec {
     private static final int SEGMENT_INITIAL_OFFSET_TAG = 32;
     private static final int PACK_PAGE_KEY_BYTES = 1 + 4 * Long.BYTES;
     private static final int EXTENT_ZSTD_ENCODING_TAG = 10;
+    private static final int EXTENT_SPLIT_APPEND_TAG = 31;
     private static final int PACK_INLINE_EXTENTS_TAG = 13;
 
     /** The index of a state is its stored code. */
@@ -253,6 +254,9 @@ public final class RowCodec {
         if (extent.encoding() instanceof ZstdEncoding encoding) {
             TaggedFields.writeField(value, EXTENT_ZSTD_ENCODING_TAG, encoding::writeTo);
         }
+        if (extent.timeIndex().endsWithinAppend()) {
+            TaggedFields.writeField(value, EXTENT_SPLIT_APPEND_TAG, _ -> {});
+        }
         return new Row(encodeExtentKey(extent), value.toByteArray());
     }
 
@@ -263,6 +267,8 @@ public final class RowCodec {
             int length = value.readVarInt();
             ChunkKey chunk = ChunkKey.readFrom(value, containerId);
             int position = value.readVarInt();
+            TimeIndex times = readTimeIndex(value, endOffset, timeMillis);
+            TaggedFields fields = TaggedFields.readFrom(value, EXTENT_ZSTD_ENCODING_TAG, EXTENT_SPLIT_APPEND_TAG);
 
             var extent = new ExtentRow(
                     Table.decodeField(row.getKey(), 0),
@@ -270,9 +276,11 @@ public final class RowCodec {
                     length,
                     chunk,
                     position,
-                    readTimeIndex(value, endOffset, timeMillis),
-                    TaggedFields.readFrom(value, EXTENT_ZSTD_ENCODING_TAG)
-                            .<ExtentEncoding>readField(EXTENT_ZSTD_ENCODING_TAG, ZstdEncoding::readFrom)
+                    fields.readField(
+                                    EXTENT_SPLIT_APPEND_TAG,
+                                    _ -> new TimeIndex(times.samples(), /* endsWithinAppend= */ true))
+                            .orElse(times),
+                    fields.<ExtentEncoding>readField(EXTENT_ZSTD_ENCODING_TAG, ZstdEncoding::readFrom)
                             .orElse(RawEncoding.INSTANCE));
             // The location validates the position, the key and the encoding.
             return extent.isDamaged() ? extent : ExtentRow.of(extent.getLocation(), extent.timeIndex());

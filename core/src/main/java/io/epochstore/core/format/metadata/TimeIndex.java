@@ -10,8 +10,9 @@ import java.util.List;
  *
  * @param samples with increasing offsets and non-decreasing times. If there are more than {@link #MAX_SAMPLES}, their time
  *     span is divided into that many equal intervals, and the last sample of each is kept.
+ * @param endsWithinAppend whether an import has split an append of the original at the last sample
  */
-public record TimeIndex(List<Sample> samples) {
+public record TimeIndex(List<Sample> samples, boolean endsWithinAppend) {
     public static final int MAX_SAMPLES = 16;
 
     /** States that the append which ends at the segment offset {@code endOffset} committed at {@code timeMillis}. */
@@ -36,6 +37,15 @@ public record TimeIndex(List<Sample> samples) {
         samples = List.copyOf(samples.size() <= MAX_SAMPLES ? samples : downsample(samples));
     }
 
+    public TimeIndex(List<Sample> samples) {
+        this(samples, /* endsWithinAppend= */ false);
+    }
+
+    /** Returns the samples at which an append ends. */
+    public List<Sample> listAppendEnds() {
+        return endsWithinAppend ? samples.subList(0, samples.size() - 1) : samples;
+    }
+
     /** Returns the index of an extent of which only the last commit time is known. */
     public static TimeIndex of(long endOffset, long timeMillis) {
         return new TimeIndex(List.of(new Sample(endOffset, timeMillis)));
@@ -43,9 +53,12 @@ public record TimeIndex(List<Sample> samples) {
 
     /** Returns the index of the concatenation of {@code extents}. */
     public static TimeIndex concatenate(List<ExtentRow> extents) {
-        return new TimeIndex(extents.stream()
-                .flatMap(extent -> extent.timeIndex().samples.stream())
-                .toList());
+        List<Sample> samples = new ArrayList<>();
+        extents.subList(0, extents.size() - 1)
+                .forEach(extent -> samples.addAll(extent.timeIndex().listAppendEnds()));
+        TimeIndex last = extents.getLast().timeIndex();
+        samples.addAll(last.samples);
+        return new TimeIndex(samples, last.endsWithinAppend);
     }
 
     private static List<Sample> downsample(List<Sample> samples) {

@@ -52,13 +52,14 @@ public interface MaintenanceHost {
      * Truncates through this epoch's log. Does nothing if the segment is deleted or no longer has {@code expectedPolicy}. Fails
      * only if the outcome is unknown.
      */
-    CompletableFuture<Void> truncateForRetention(long segmentId, long offset, RetentionPolicy expectedPolicy);
+    CompletableFuture<Void> truncateForRetention(
+            long segmentId, long offset, RetentionPolicy expectedPolicy, boolean hasSafeTime);
 
     /** Like {@link #truncateForRetention}, for the deletion of a segment that is still {@linkplain RuleSet#isExpired expired}. */
     CompletableFuture<Void> deleteExpiredSegment(long segmentId);
 
     /** Like {@link #truncateForRetention}, for the end of the grace periods below {@code offset}. */
-    CompletableFuture<Void> endGracePeriods(long segmentId, long offset);
+    CompletableFuture<Void> endGracePeriods(long segmentId, long offset, long renewalCount);
 
     /** Blocks until the remaining merges of {@code rewrite} are durable. */
     void rewriteTables(TableRewrite rewrite);

@@ -7,6 +7,7 @@ import io.epochstore.core.api.SegmentImports;
 import io.epochstore.core.format.metadata.ChunkReferences;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.TimeIndex;
 import io.epochstore.core.format.metadata.TimeIndex.Sample;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
@@ -48,7 +49,9 @@ public final class CommitTimeImport {
                 .takeWhile(extent -> extent.startOffset() < timesByOffset.lastKey())
                 .limit(MAX_EXTENTS)
                 .toList();
-        if (extents.isEmpty()) {
+        // A delayed copy of a request must not change a segment whose import has ended meanwhile.
+        if (extents.isEmpty()
+                || rows.getSegment(segmentId).filter(SegmentRow::isImportOpen).isEmpty()) {
             return timesByOffset.lastKey();
         }
         long firstOffset = extents.getFirst().startOffset();
@@ -91,6 +94,10 @@ public final class CommitTimeImport {
             previousMillis = Math.max(previousMillis, timeMillis);
             samples.add(new Sample(offset, previousMillis));
         }
-        return new TimeIndex(samples);
+        return new TimeIndex(
+                samples,
+                importedOffsets.contains(extent.getEndOffset())
+                        ? !timesByOffset.containsKey(extent.getEndOffset())
+                        : extent.timeIndex().endsWithinAppend());
     }
 }

@@ -47,8 +47,11 @@ final class GraceSweep {
                     .toList();
             rules.selectCandidates(candidates, (found, segment) -> !found.isHeld(segment.name()))
                     .forEach(segment -> findElapsedOffset(rows, segment, timeMillis)
-                            .ifPresent(offset ->
-                                    ends.add(() -> context.host().endGracePeriods(segment.segmentId(), offset))));
+                            .ifPresent(offset -> ends.add(() -> context.host()
+                                    .endGracePeriods(
+                                            segment.segmentId(),
+                                            offset,
+                                            segment.grace().renewalCount()))));
             return ends;
         });
     }

@@ -207,12 +207,6 @@ public final class RetentionEnforcer {
             return new Evaluation(entry, row, 0, NEVER);
         }
         SegmentRow segment = row.get();
-        if (timeMillis == 0
-                && segment.grace().retentionShortened()
-                && segment.retention().maxAgeMillis() > 0) {
-            // A truncation by size would start the grace period, which could end before the bytes expire by age.
-            return new Evaluation(entry, row, segment.startOffset(), IMMEDIATELY);
-        }
         var limits = new RetentionLimits(rows, segment);
         long offset = limits.findTruncationOffset(clock, timeMillis);
         long pollMillis = MAX_POLLED_PASSES * settings.interval().toMillis();
@@ -261,7 +255,10 @@ public final class RetentionEnforcer {
                     SegmentRow segment = evaluation.segment().orElseThrow();
                     return () -> context.host()
                             .truncateForRetention(
-                                    segment.segmentId(), evaluation.truncationOffset(), segment.retention());
+                                    segment.segmentId(),
+                                    evaluation.truncationOffset(),
+                                    segment.retention(),
+                                    /* hasSafeTime= */ timeMillis > 0);
                 }),
                 timeMillis);
     }

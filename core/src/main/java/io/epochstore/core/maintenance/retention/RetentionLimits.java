@@ -19,7 +19,7 @@ public record RetentionLimits(MetadataView rows, SegmentRow segment) {
     long findTruncationOffset(ExpiryClock clock, long timeMillis) {
         return segment.isEmpty() || segment.isSuspended()
                 ? segment.startOffset()
-                : Math.max(findSizeLimitOffset(), findAgeLimitOffset(clock, timeMillis));
+                : Math.max(findSizeLimitOffset(), roundDownToAppend(findAgeLimitOffset(clock, timeMillis)));
     }
 
     /** Returns a lower bound on the time of the next truncation. It holds until {@link SegmentRow#affectsRetention}. */
@@ -40,10 +40,27 @@ public record RetentionLimits(MetadataView rows, SegmentRow segment) {
         }
         long offset = findSampleOffset(segment.length() - segment.retention().maxSizeBytes());
         // A lost range starts and ends at a checksum block, which may lie within an append.
-        while (offset > segment.startOffset() && (isLost(offset - 1) || isLost(offset))) {
+        while (offset > segment.startOffset() && (isLost(offset - 1) || isLost(offset) || isWithinAppend(offset))) {
             offset = findSampleOffset(offset - 1);
         }
         return Math.max(segment.startOffset(), offset);
+    }
+
+    private long roundDownToAppend(long limitOffset) {
+        long offset = limitOffset;
+        while (offset > segment.startOffset() && isWithinAppend(offset)) {
+            offset = findSampleOffset(offset - 1);
+        }
+        return offset;
+    }
+
+    /** Returns whether an extent of a copy ends at {@code offset}, where no append of its original is known to end. */
+    private boolean isWithinAppend(long offset) {
+        return offset < segment.length()
+                && rows.findExtent(segment.segmentId(), offset - 1)
+                        .filter(extent -> extent.getEndOffset() == offset
+                                && extent.timeIndex().endsWithinAppend())
+                        .isPresent();
     }
 
     /** Returns the highest sampled offset up to {@code limitOffset}. */
@@ -73,7 +90,10 @@ public record RetentionLimits(MetadataView rows, SegmentRow segment) {
         return segment.lastCommitTimeMillis() < cutoffMillis
                 ? segment.length()
                 : rows.findOffsetByTime(segment.segmentId(), segment.startOffset(), cutoffMillis)
-                        .orElse(0);
+                        // The row of a copy has the time of its import, and its extents have those of the original.
+                        .orElseGet(() -> rows.findExtent(segment.segmentId(), segment.length() - 1)
+                                .map(ExtentRow::getEndOffset)
+                                .orElse(0L));
     }
 
     /** Appends, truncation and compaction never lower this time. */

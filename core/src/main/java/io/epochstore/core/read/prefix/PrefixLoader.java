@@ -17,7 +17,10 @@ import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Compares a consumer's position with one snapshot. Blocks; single use. */
@@ -30,6 +33,9 @@ final class PrefixLoader {
     private final Lineage lineage;
     private final PrefixState state;
     private final SegmentCursors cursors;
+
+    /** By stored id, the initial start offsets above 0 of the segments that a resumed position lacks. Only a copy has one. */
+    private final Map<Long, Long> initialOffsets = new HashMap<>();
 
     PrefixLoader(Snapshot snapshot, PrefixStart start, NameScope scope, Lineage lineage, PrefixListener listener) {
         this.snapshot = snapshot;
@@ -85,10 +91,19 @@ final class PrefixLoader {
     /** Until the position is applied, the next offset of a cursor is its segment's start offset. */
     private void addRow(SegmentRow row) {
         int index = cursors.insert(row.segmentId(), row.name(), row.startOffset(), row.length());
+        addInitialOffset(row.segmentId(), row.initialStartOffset());
         var segment = new SegmentState(row);
         cursors.setFlag(index, segment.isSealed() ? SegmentCursors.SEALED : 0);
         cursors.setFlag(index, segment.isDeleted() ? SegmentCursors.DELETED : 0);
         state.updateCharge();
+    }
+
+    private void addInitialOffset(long storedId, long offset) {
+        if (offset > 0
+                && start.discoveryMark() != 0
+                && Collections.binarySearch(start.segmentIds().asList(), lineage.toPublicId(storedId)) < 0) {
+            initialOffsets.put(storedId, offset);
+        }
     }
 
     private void replayHeader(LogHeader header) {
@@ -100,6 +115,8 @@ final class PrefixLoader {
                 for (LogOperation operation : section.getControlOperations()) {
                     if (operation instanceof LogOperation.TruncateSegment truncate) {
                         cursors.setNextOffset(index, truncate.startOffset());
+                    } else if (operation instanceof LogOperation.CreateSegment create) {
+                        addInitialOffset(create.segmentId(), create.startOffset());
                     }
                 }
             }
@@ -185,13 +202,13 @@ final class PrefixLoader {
                 state.getPublicId(index));
     }
 
-    /** A segment that was created after the consumer's first session starts at 0, so that its truncation is reported. */
+    /** A segment that was created after the consumer's first session starts at its first byte, so that its truncation is reported. */
     private void startUnknown(int index, long nextSerial) {
         boolean isResumed = start.discoveryMark() != 0;
         if (cursors.hasFlag(index, SegmentCursors.DELETED) && (!isResumed || isFinished(index, nextSerial))) {
             cursors.remove(index);
         } else if (isResumed) {
-            cursors.setNextOffset(index, 0);
+            cursors.setNextOffset(index, initialOffsets.getOrDefault(cursors.getId(index), 0L));
         } else if (start.atEnd()) {
             cursors.setNextOffset(index, cursors.getLength(index));
         }

@@ -12,6 +12,7 @@ import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.RemovalStore;
 import io.epochstore.core.api.SegmentImports;
+import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.metadata.AttributeTables;
 import io.epochstore.core.format.metadata.ExtentRow;
@@ -25,6 +26,7 @@ import io.epochstore.core.state.segment.NodeRuleCache;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
+import io.epochstore.core.state.segment.WriterExport;
 import io.epochstore.runtime.Parallel;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -35,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -103,7 +106,8 @@ public final class RecoveryQueries {
                                     row.length(),
                                     heldNames.contains(row.name()),
                                     row.grace().listContiguousRemovals(row.length() - row.getRetainedBytes()),
-                                    row.isImportOpen()))
+                                    row.isImportOpen(),
+                                    row.canOpenImport() ? 0 : row.creationToken()))
                             .toList(),
                     segmentIds.size() < RemovalStore.MAX_PAGE_SIZE ? 0 : segmentIds.getLast() + 1);
         });
@@ -113,7 +117,7 @@ public final class RecoveryQueries {
     public List<SegmentImports.CommitTime> listCommitTimes(long segmentId, long offset) {
         return queries.readLinearizably(snapshot -> snapshot.tables()
                 .scanExtents(requireStoredBytes(snapshot, segmentId, offset).segmentId(), offset)
-                .flatMap(extent -> extent.timeIndex().samples().stream())
+                .flatMap(extent -> extent.timeIndex().listAppendEnds().stream())
                 .filter(sample -> sample.endOffset() > offset)
                 .limit(SegmentImports.Metadata.MAX_COMMIT_TIME_COUNT)
                 .map(sample -> new SegmentImports.CommitTime(
@@ -170,6 +174,15 @@ public final class RecoveryQueries {
             }
             return page;
         });
+    }
+
+    /** Reads only the tables. */
+    public List<WriterProgress> exportWriters(long segmentId, long endOffset, Optional<UUID> afterId) {
+        return queries.readLinearizably(snapshot -> WriterExport.readPage(
+                snapshot.tables(),
+                requireStoredBytes(snapshot, segmentId, endOffset).segmentId(),
+                endOffset,
+                afterId));
     }
 
     private byte[] readPart(ExtentRow extent, long offset, long endOffset) {

@@ -104,6 +104,7 @@ public final class ChangedRows {
             case LogOperation.SealSegment _,
                     LogOperation.StartGrace _,
                     LogOperation.DeferGrace _,
+                    LogOperation.RenewGrace _,
                     LogOperation.SetRetention _,
                     LogOperation.OpenImport _,
                     LogOperation.WriterOperation _,

@@ -84,6 +84,17 @@ public final class EventTimeIndex {
                         endOffset));
     }
 
+    /** Throws {@code INVALID_ARGUMENT} if {@code attribute} is in a namespace of this index, and is too short for an entry. */
+    public static void checkImportedAttribute(Attribute attribute) {
+        long namespace = attribute.key().namespace();
+        if (namespace >= ENDS_NAMESPACE && namespace < 0) {
+            Rejections.checkAtLeast(
+                    "size of the value of " + attribute.key(),
+                    attribute.value().getSizeBytes(),
+                    namespace == STATE_KEY.namespace() ? INITIAL_STATE.getSizeBytes() : Long.BYTES);
+        }
+    }
+
     private static long findOffset(
             AttributeScanner scanner, Snapshot snapshot, SegmentState segment, long namespace, long timeMillis) {
         return findFloor(scanner, snapshot, segment, AttributeRange.upTo(namespace, timeMillis))

@@ -38,7 +38,9 @@ public final class SegmentState {
 
     private void apply(LogOperation operation, long commitTimeMillis) {
         checkState(
-                !isDeleted() || operation instanceof LogOperation.EndGrace,
+                !isDeleted()
+                        || operation instanceof LogOperation.EndGrace
+                        || operation instanceof LogOperation.RenewGrace,
                 "%s follows the deletion of its segment",
                 operation);
         if (operation instanceof LogOperation.AppendData append) {

@@ -58,6 +58,10 @@ public final class SegmentTransition {
                                         commitTimeMillis,
                                         start.graceMillis())))
                         .build();
+            case LogOperation.RenewGrace renew ->
+                row.toBuilder()
+                        .setGrace(row.grace().withRenewal(commitTimeMillis + renew.durationMillis()))
+                        .build();
             case LogOperation.DeferGrace _ ->
                 row.toBuilder().setGrace(row.grace().withShortenedRetention()).build();
             case LogOperation.EndGrace end ->
@@ -66,6 +70,7 @@ public final class SegmentTransition {
                         .build();
             case LogOperation.ChangeRule _,
                     LogOperation.OpenWriter _,
+                    LogOperation.ImportWriter _,
                     LogOperation.RemoveWriter _,
                     LogOperation.AttributeOperation _ -> row;
         };

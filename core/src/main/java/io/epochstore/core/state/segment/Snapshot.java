@@ -257,6 +257,8 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
             for (LogOperation operation : header.getControlOperations()) {
                 if (operation instanceof LogOperation.OpenWriter open) {
                     nextSerial = Math.max(nextSerial, open.generation() + 1);
+                } else if (operation instanceof LogOperation.ImportWriter imported) {
+                    nextSerial = Math.max(nextSerial, imported.generation() + 1);
                 }
             }
         }

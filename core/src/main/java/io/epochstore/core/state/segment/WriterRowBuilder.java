@@ -2,6 +2,7 @@ package io.epochstore.core.state.segment;
 
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.metadata.WriterRow;
 import java.util.Optional;
@@ -33,6 +34,15 @@ public final class WriterRowBuilder {
             logged[loggedCount++ * COLUMN_COUNT + FINGERPRINT] =
                     WriterRow.computeFingerprint(append.length(), append.crc32c());
             lastAppendEndOffset = append.getEndOffset();
+        } else if (operation instanceof LogOperation.ImportWriter(long _, long _, WriterProgress progress)) {
+            loggedCount = progress.recentOffsets().length();
+            logged = new long[(loggedCount + 2) * COLUMN_COUNT];
+            for (int index = 0; index < loggedCount; index++) {
+                logged[index * COLUMN_COUNT + OFFSET] = progress.recentOffsets().get(index);
+                logged[index * COLUMN_COUNT + FINGERPRINT] =
+                        progress.recentFingerprints().get(index);
+                lastAppendEndOffset = progress.getEndOffset(index);
+            }
         }
     }
 

@@ -58,7 +58,24 @@ public final class WriterState {
             case LogOperation.AppendData append -> applyAppend(append);
             case LogOperation.OpenWriter open -> applyOpen(open);
             case LogOperation.RemoveWriter _ -> applyRemoval();
+            case LogOperation.ImportWriter imported -> applyImport(imported);
         }
+    }
+
+    private void applyImport(LogOperation.ImportWriter imported) {
+        applyRemoval();
+        generation = imported.generation();
+        openToken = OptionalLong.of(0);
+        lastSequence = imported.progress().lastSequence();
+        storedDigest = imported.progress().digest();
+        firstRetryableSequence = imported.progress().getFirstRetryableSequence();
+    }
+
+    /** Returns the state of a writer that {@code imported} has created. */
+    public static WriterState ofImport(LogOperation.ImportWriter imported) {
+        var state = new WriterState();
+        state.applyImport(imported);
+        return state;
     }
 
     private void applyRemoval() {
@@ -66,6 +83,7 @@ public final class WriterState {
         lastSequence = 0;
         appliedAppendCount = 0;
         appliedDigestValue = 0;
+        storedDigest = AppendDigest.EMPTY;
         firstRetryableSequence = 1;
         storedRowRemoved = true;
     }

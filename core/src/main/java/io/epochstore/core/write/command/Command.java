@@ -14,6 +14,7 @@ public abstract sealed class Command<T> extends PendingRequest<T>
                 RemoveWriterCommand,
                 CreateCommand,
                 DiscardCommand,
+                RenewGraceCommand,
                 ImportAttributesCommand,
                 ChangeRulesCommand,
                 SegmentCommand,

@@ -11,22 +11,24 @@ import java.util.function.LongUnaryOperator;
 public final class DiscardCommand extends Command<Boolean> {
     private long segmentId;
     private final long offset;
+    private final long renewalCount;
     /** Present for the end of a grace period, and absent for an erasure, which also deletes the segment. */
     private final OptionalLong expiryEpoch;
 
-    private DiscardCommand(long segmentId, long offset, OptionalLong expiryEpoch) {
+    private DiscardCommand(long segmentId, long offset, long renewalCount, OptionalLong expiryEpoch) {
         this.segmentId = segmentId;
         this.offset = offset;
+        this.renewalCount = renewalCount;
         this.expiryEpoch = expiryEpoch;
     }
 
-    /** Ends the grace periods below {@code offset}, and only in {@code epoch}, like a truncation by retention. */
-    public static DiscardCommand forExpiry(long segmentId, long offset, long epoch) {
-        return new DiscardCommand(segmentId, offset, OptionalLong.of(epoch));
+    /** Ends the grace periods below {@code offset}, and only in {@code epoch}, like a truncation by retention, and unless they were renewed since {@code renewalCount}. */
+    public static DiscardCommand forExpiry(long segmentId, long offset, long renewalCount, long epoch) {
+        return new DiscardCommand(segmentId, offset, renewalCount, OptionalLong.of(epoch));
     }
 
     public static DiscardCommand forErasure(long segmentId) {
-        return new DiscardCommand(segmentId, Long.MAX_VALUE, OptionalLong.empty());
+        return new DiscardCommand(segmentId, Long.MAX_VALUE, /* renewalCount= */ 0, OptionalLong.empty());
     }
 
     @Override
@@ -51,7 +53,8 @@ public final class DiscardCommand extends Command<Boolean> {
         // Marking may have removed the row of a purged segment, and no operation can be replayed without one.
         if (segment == null
                 || segment.toRow().isPurged()
-                || expiryEpoch.orElse(machine.getEpoch()) != machine.getEpoch()) {
+                || expiryEpoch.orElse(machine.getEpoch()) != machine.getEpoch()
+                || (expiryEpoch.isPresent() && segment.getGrace().renewalCount() != renewalCount)) {
             return false;
         }
         segment.checkAccess(getScope());

@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.metadata.WriterRow;
 import io.epochstore.core.state.segment.LiveChunk;
@@ -83,6 +84,17 @@ final class DuplicateLookup {
                                 append.generation(),
                                 append.offset(),
                                 OptionalLong.of(WriterRow.computeFingerprint(append.length(), append.crc32c()))));
+            } else if (operation instanceof LogOperation.ImportWriter imported) {
+                WriterProgress progress = imported.progress();
+                for (int index = 0; index < progress.recentOffsets().length(); index++) {
+                    resolveDuplicates(
+                            new AppendId(imported.getWriterKey(), progress.getFirstRetryableSequence() + index),
+                            new Original(
+                                    imported.generation(),
+                                    progress.recentOffsets().get(index),
+                                    OptionalLong.of(
+                                            progress.recentFingerprints().get(index))));
+                }
             }
         }
     }

@@ -5,14 +5,21 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.SegmentImports;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.state.segment.EventTimeIndex;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.write.commit.Charges;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 
-/** Validates a batch of an import, and puts its attributes as they are. The result is the segment's stored id. */
+/** Validates a batch of an import, and puts its attributes and writers as they are. The result is the segment's stored id. */
 public final class ImportAttributesCommand extends Command<Long> {
+    /** Leaves room in the column that a cached writer shares between its sequences. */
+    private static final long MAX_LAST_SEQUENCE = 1L << 48;
+
     private final SegmentImports.Metadata metadata;
     private final long creationToken;
     private long segmentId;
@@ -30,6 +37,7 @@ public final class ImportAttributesCommand extends Command<Long> {
             Rejections.checkAtMost(
                     "attribute value size", attribute.value().getSizeBytes(), Limits.MAX_ATTRIBUTE_VALUE_BYTES);
             Rejections.checkAtLeast("attribute expiry offset", attribute.expiryOffset(), 1);
+            EventTimeIndex.checkImportedAttribute(attribute);
             valueBytes += attribute.value().getSizeBytes();
         }
         Rejections.checkAtMost(
@@ -45,8 +53,43 @@ public final class ImportAttributesCommand extends Command<Long> {
             }
             previous = time;
         }
-        return Charges.CALL_BYTES
+        return validateWriters()
                 + Charges.computeForAttributes(metadata.attributes().size(), valueBytes);
+    }
+
+    /** Returns the charge of the call and its writers. */
+    private long validateWriters() {
+        List<WriterProgress> writers = metadata.writers();
+        Rejections.checkAtMost("writer count", writers.size(), SegmentImports.Metadata.MAX_WRITER_COUNT);
+        if (writers.stream().map(WriterProgress::writerId).distinct().count() < writers.size()) {
+            throw Rejections.newInvalidArgument("a writer id is repeated");
+        }
+        int appendCount = writers.stream()
+                .mapToInt(writer -> writer.recentOffsets().length())
+                .sum();
+        Rejections.checkAtMost("count of recent appends", appendCount, Limits.MAX_UNACKNOWLEDGED_APPENDS);
+        for (WriterProgress writer : writers) {
+            Rejections.checkAtLeast(
+                    "lastSequence",
+                    writer.lastSequence(),
+                    writer.recentOffsets().length());
+            Rejections.checkAtMost("lastSequence", writer.lastSequence(), MAX_LAST_SEQUENCE);
+            Rejections.checkAtLeast("digest append count", writer.digest().appendCount(), 0);
+            Rejections.checkAtMost("digest append count", writer.digest().appendCount(), writer.lastSequence());
+            if (writer.recentOffsets().length() != writer.recentFingerprints().length()) {
+                throw Rejections.newInvalidArgument(
+                        "the offsets and fingerprints of writer " + writer.writerId() + " differ in number");
+            }
+            for (int index = 0; index < writer.recentOffsets().length(); index++) {
+                Rejections.checkAtLeast("length of a recent append", writer.getLength(index), 0);
+                Rejections.checkAtLeast(
+                        "offset of a recent append",
+                        writer.recentOffsets().get(index),
+                        index == 0 ? 0 : writer.recentOffsets().get(index - 1));
+                Rejections.checkAtLeast("end of a recent append", writer.getEndOffset(index), 0);
+            }
+        }
+        return Charges.computeForOpenings(writers.size()) + Charges.computeForRecentAppends(appendCount);
     }
 
     @Override
@@ -57,6 +100,7 @@ public final class ImportAttributesCommand extends Command<Long> {
     @Override
     void pinRows(CachedRows rows, long serial) {
         rows.segments.pin(segmentId, serial);
+        metadata.writers().forEach(writer -> rows.writers.pin(new WriterKey(segmentId, writer.writerId()), serial));
     }
 
     @Override
@@ -75,6 +119,13 @@ public final class ImportAttributesCommand extends Command<Long> {
                     "segment '%s' has no open import; repeat the command if the cluster was upgraded while it ran"
                             .formatted(segment.getName()));
         }
+        for (WriterProgress writer : metadata.writers()) {
+            if (!writer.recentOffsets().isEmpty()) {
+                Rejections.checkWithinLength(
+                        segment, writer.getEndOffset(writer.recentOffsets().length() - 1));
+            }
+        }
+        machine.importWriters(segmentId, metadata.writers(), serial);
         machine.getAttributes()
                 .applyOperations(
                         metadata.attributes().stream()

@@ -121,18 +121,26 @@ public final class SegmentCommand extends Command<SegmentInfo> {
      * pause of retention does not wait for a command that a renewal has carried into the next epoch.
      */
     public static SegmentCommand forRetentionTruncate(
-            long segmentId, long offset, RetentionPolicy expectedPolicy, long epoch, Duration grace) {
-        return forRemoval(
-                segmentId,
-                epoch,
-                (segment, _) -> segment.getRetention().equals(expectedPolicy)
-                        ? addGrace(
-                                planTruncate(segment, offset),
-                                segment,
-                                Removal.Cause.RETENTION,
-                                offset,
-                                segment.getGrace().retentionShortened() ? grace : Duration.ZERO)
-                        : List.of());
+            long segmentId,
+            long offset,
+            RetentionPolicy expectedPolicy,
+            boolean hasSafeTime,
+            long epoch,
+            Duration grace) {
+        return forRemoval(segmentId, epoch, (segment, _) -> {
+            if (!segment.getRetention().equals(expectedPolicy)) {
+                return List.of();
+            }
+            List<LogOperation> operations = planTruncate(segment, offset);
+            if (!operations.isEmpty() && segment.getGrace().retentionShortened()) {
+                operations = new ArrayList<>(addGrace(operations, segment, Removal.Cause.RETENTION, offset, grace));
+                // Only the size limit was applied, so the first truncation by a shortened age limit is still to come.
+                if (!hasSafeTime && expectedPolicy.maxAgeMillis() > 0) {
+                    operations.add(new LogOperation.DeferGrace(segment.getId()));
+                }
+            }
+            return operations;
+        });
     }
 
     /**

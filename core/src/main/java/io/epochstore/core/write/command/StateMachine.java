@@ -10,12 +10,14 @@ import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
+import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
+import io.epochstore.core.state.segment.WriterState;
 import io.epochstore.core.write.commit.GroupCommit;
 import java.util.List;
 import java.util.Optional;
@@ -193,6 +195,19 @@ final class StateMachine {
         writers.applyOpen(writer, open, commandSerial);
         log.addOperation(open);
         return writers.describeWriter(writer);
+    }
+
+    /** Creates those of the pinned writers that do not exist. Throws only before any change. */
+    void importWriters(long segmentId, List<WriterProgress> imports, long commandSerial) {
+        List<WriterProgress> absent = imports.stream()
+                .filter(progress ->
+                        !writers.exists(writers.findOrInsertRow(new WriterKey(segmentId, progress.writerId()))))
+                .toList();
+        for (WriterProgress progress : absent) {
+            var imported = new LogOperation.ImportWriter(segmentId, nextSerial++, progress);
+            writers.put(imported.getWriterKey(), WriterState.ofImport(imported), commandSerial);
+            log.addOperation(imported);
+        }
     }
 
     /** Returns false if the writer has no row, as after an earlier attempt. */

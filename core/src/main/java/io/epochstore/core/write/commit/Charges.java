@@ -53,6 +53,11 @@ public final class Charges {
                 * Utf8.encodedLength(rule.key().holdName() + rule.key().name() + reason);
     }
 
+    /** Returns the charge for the offsets and fingerprints of an imported writer. */
+    public static int computeForRecentAppends(int appendCount) {
+        return NAME_MULTIPLIER * Long.BYTES * appendCount;
+    }
+
     public static long computeForOpenings(long writerCount) {
         return CALL_BYTES + writerCount * OPENING_BYTES;
     }
@@ -81,6 +86,9 @@ public final class Charges {
                         NAME_MULTIPLIER * put.attribute().value().getSizeBytes();
                     case LogOperation.ChangeRule change ->
                         change.rule().map(Charges::computeForRuleText).orElse(0);
+                    case LogOperation.ImportWriter imported ->
+                        computeForRecentAppends(
+                                imported.progress().recentOffsets().length());
                     default -> 0;
                 };
     }

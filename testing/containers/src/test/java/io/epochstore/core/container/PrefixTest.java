@@ -33,6 +33,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Subscriptions to a prefix in one container. */
 class PrefixTest {
@@ -145,6 +147,30 @@ class PrefixTest {
         Writer writer = cluster.createSegment(container, name);
         cluster.append(container, writer.newAppend(1, text));
         return writer;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resumedConsumerStartsACopyAtItsFirstByte(boolean checkpointed) {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Consumer consumer = new Consumer(cluster, "trucks/").connect(container);
+            consumer.receive();
+            consumer.disconnect();
+            long segmentId = SegmentImportTest.beginImport(cluster, container, "trucks/1", 200)
+                    .segmentId();
+            cluster.append(
+                    container,
+                    cluster.openWriter(container, segmentId, SegmentImportTest.IMPORT_ID)
+                            .newAppend(1, "text"));
+            if (checkpointed) {
+                cluster.await(container.checkpointNow());
+            }
+
+            assertThat(consumer.connect(container).receive())
+                    .containsExactly("trucks/1: from 200", "trucks/1: 200 text");
+            consumer.disconnect();
+        });
     }
 
     @Test

@@ -3,11 +3,14 @@ package io.epochstore.core.container;
 import static io.epochstore.core.container.TestCluster.runScenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.api.AppendDigest;
+import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.RemovalStore;
 import io.epochstore.core.api.RetentionPolicy;
@@ -19,8 +22,10 @@ import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -149,6 +154,187 @@ class SegmentImportTest {
                             container.getRules().createSegmentWithDefaults("trucks/1", TOKEN, OptionalLong.empty())))
                     .isEqualTo(created);
         });
+    }
+
+    @Test
+    void retentionRemovesACopyWhoseBytesHaveAllExpired() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = beginCopy(cluster, container);
+            cluster.append(container, writer.newAppend(1, "text"));
+            finishCopy(cluster, container, writer, List.of(new CommitTime(4, 1)), LIMIT);
+
+            cluster.sleepMillis(60_000);
+
+            assertThat(cluster.getStartOffset(container, writer)).isEqualTo(4);
+        });
+    }
+
+    /** The original's appends end at 4 and 12. The copy has a further extent end at 8. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retentionSplitsNoAppendOfTheOriginal(boolean compacted) {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = beginCopy(cluster, container);
+            appendExtents(cluster, container, writer, 3);
+            finishCopy(
+                    cluster,
+                    container,
+                    writer,
+                    List.of(new CommitTime(4, 1), new CommitTime(12, 2)),
+                    RetentionPolicy.KEEP_ALL);
+            if (compacted) {
+                cluster.await(container.compactNow());
+            }
+            assertThat(cluster.await(container.getRemovals().listCommitTimes(writer.segmentId(), 0)))
+                    .extracting(CommitTime::endOffset)
+                    .containsExactly(4L, 12L);
+
+            cluster.await(container.setRetention(writer.segmentId(), new RetentionPolicy(0, 3)));
+            cluster.sleepMillis(60_000);
+
+            assertThat(cluster.getStartOffset(container, writer)).isEqualTo(4);
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    @Test
+    void lookupByTimeIsExactBeforeTheReplacedRowsAreMerged() {
+        int extentCount = 12;
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            // These rows keep the small table of the import from being merged with the older one.
+            IntStream.range(0, 2000)
+                    .mapToObj(index -> container.createSegment("other/" + index, RetentionPolicy.KEEP_ALL, 0))
+                    .toList()
+                    .forEach(cluster::await);
+            Writer writer = beginCopy(cluster, container);
+            appendExtents(cluster, container, writer, extentCount);
+            List<CommitTime> times = IntStream.rangeClosed(1, extentCount)
+                    .mapToObj(index -> new CommitTime(4L * index, 60_000L * index))
+                    .toList();
+            finishCopy(cluster, container, writer, times, RetentionPolicy.KEEP_ALL);
+
+            for (CommitTime time : times) {
+                assertThat(cluster.await(container.findOffset(writer.segmentId(), time.timeMillis() - 30_000)))
+                        .isEqualTo(time.endOffset() - 4);
+            }
+            assertThat(cluster.await(container.findOffset(writer.segmentId(), 60_000L * (extentCount + 1))))
+                    .isEqualTo(4L * extentCount);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyRecognizesTheResendsOfTheWritersOfItsOriginal(boolean checkpointed) {
+        runScenario(UndoTest.CONFIG, cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer original = cluster.createSegment(first, "original");
+            cluster.append(first, original.newAppend(1, "te"));
+            cluster.append(first, original.newAppend(2, "xt"));
+            var key = new WriterKey(original.segmentId(), original.writerId());
+            AppendDigest digest = cluster.await(first.openWriters(List.of(key), 9))
+                    .getFirst()
+                    .getOrThrow()
+                    .digest();
+            cluster.await(first.deleteSegment(original.segmentId()));
+            cluster.await(first.checkpointNow());
+            RemovalStore removals = first.getRemovals();
+            assertThat(cluster.await(removals.exportWriters(original.segmentId(), 2, Optional.empty())))
+                    .isEmpty();
+            assertThat(cluster.await(removals.exportWriters(original.segmentId(), 4, Optional.of(key.writerId()))))
+                    .isEmpty();
+            var writers = Metadata.ofWriters(
+                    cluster.await(removals.exportWriters(original.segmentId(), 4, Optional.empty())));
+
+            Writer copy = beginCopy(cluster, first);
+            cluster.assertFailure(
+                    ErrorCode.OFFSET_OUT_OF_RANGE, first.getImports().importMetadata(copy.segmentId(), TOKEN, writers));
+            cluster.append(first, copy.newAppend(1, "text"));
+            cluster.await(first.getImports().importMetadata(copy.segmentId(), TOKEN, writers));
+            cluster.await(first.getImports().importMetadata(copy.segmentId(), TOKEN, writers));
+            finishCopy(cluster, first, copy, List.of(), RetentionPolicy.KEEP_ALL);
+            if (checkpointed) {
+                cluster.await(first.checkpointNow());
+            }
+
+            Container container = cluster.openContainer("b");
+            OpenedWriter opened = cluster.await(container.openWriters(List.of(key.withSegmentId(copy.segmentId())), 10))
+                    .getFirst()
+                    .getOrThrow();
+            assertThat(opened.digest()).isEqualTo(digest);
+            var resumed = new Writer(copy.segmentId(), key.writerId(), opened.generation());
+            assertThat(cluster.append(container, resumed.newAppend(2, "xt"))).isEqualTo(2);
+            assertThat(cluster.append(container, resumed.newAppend(3, "more"))).isEqualTo(4);
+            cluster.await(container.checkpointNow());
+            assertThat(cluster.append(container, resumed.newAppend(1, "te"))).isZero();
+            assertThat(cluster.readAll(container, resumed)).isEqualTo("textmore");
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    @Test
+    void malformedEntryOfTheEventTimeIndexIsRefused() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            var entry = new Attribute(new AttributeKey(-1, 0), AttributeValue.ofLongs(1), Attribute.NEVER_EXPIRES);
+
+            cluster.assertFailure(
+                    ErrorCode.INVALID_ARGUMENT,
+                    container
+                            .getImports()
+                            .importMetadata(
+                                    beginCopy(cluster, container).segmentId(),
+                                    TOKEN,
+                                    new Metadata(List.of(entry), 0, List.of())));
+        });
+    }
+
+    /** Each renewal is still in the log when retention, which reads the tables, finds that the period has elapsed. */
+    @Test
+    void confirmedRenewalPostponesTheEndOfAGracePeriod() {
+        long graceMillis = UndoTest.CONFIG.gc().gracePeriod().toMillis();
+        runScenario(UndoTest.CONFIG, cluster -> {
+            Container container = cluster.openContainer("a");
+            long segmentId =
+                    HoldTest.createWithText(cluster, container, "trucks/1").segmentId();
+            cluster.await(container.deleteSegment(segmentId));
+            for (int round = 0; round < 3; round++) {
+                cluster.sleepMillis(graceMillis - 1000);
+                assertThat(cluster.await(container.getRemovals().renewGracePeriods(segmentId)))
+                        .hasMillis(graceMillis);
+            }
+
+            Container successor = cluster.openContainer("b");
+            cluster.sleepMillis(graceMillis - 60_000);
+            assertThat(UndoTest.readRecoverable(cluster, successor, segmentId, 0))
+                    .isEqualTo("text");
+            assertThat(cluster.runFsck().problems()).isEmpty();
+
+            cluster.sleepMillis(180_000);
+            cluster.assertFailure(
+                    ErrorCode.SEGMENT_NOT_FOUND, successor.getRemovals().renewGracePeriods(segmentId));
+        });
+    }
+
+    static Writer beginCopy(TestCluster cluster, Container container) {
+        return cluster.openWriter(
+                container, beginImport(cluster, container, "copy", 0).segmentId(), IMPORT_ID);
+    }
+
+    static void appendExtents(TestCluster cluster, Container container, Writer writer, int extentCount) {
+        for (int sequence = 1; sequence <= extentCount; sequence++) {
+            cluster.append(container, writer.newAppend(sequence, "text"));
+            cluster.await(container.checkpointNow());
+        }
+    }
+
+    static void finishCopy(
+            TestCluster cluster, Container container, Writer writer, List<CommitTime> times, RetentionPolicy policy) {
+        cluster.await(
+                container.getImports().importMetadata(writer.segmentId(), TOKEN, new Metadata(List.of(), 0, times)));
+        cluster.await(container.getImports().finishImport(writer.segmentId(), TOKEN, /* seal= */ false, policy));
     }
 
     static SegmentInfo beginImport(TestCluster cluster, Container container, String name, long startOffset) {

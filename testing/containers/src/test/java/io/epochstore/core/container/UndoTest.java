@@ -176,30 +176,29 @@ class UndoTest {
     }
 
     @Test
-    void truncationBySizeWhileTheClocksDisagreeDoesNotUseUpTheGracePeriodOfAShortenedAge() {
+    void truncationBySizeUnderAWrongClockLeavesAShortenedAgeLimitItsGracePeriod() {
         runScenario(CONFIG, cluster -> {
+            cluster.setNodeClockSkew(Duration.ofMinutes(5));
             Container container = cluster.openContainer("a");
-            long segmentId = cluster.await(container.createSegment("trucks/1", new RetentionPolicy(0, 8), 0))
-                    .segmentId();
-            Writer writer = cluster.openWriter(container, segmentId, new UUID(0, 1));
-            cluster.append(container, writer.newAppend(1, "aaaa"));
-            cluster.append(container, writer.newAppend(2, "bbbb"));
-            cluster.await(container.setRetentionPaused(true));
-            cluster.append(container, writer.newAppend(3, "cccc"));
-            cluster.await(container.setRetention(segmentId, new RetentionPolicy(1000, 8)));
-            cluster.store.setClockSkew(Duration.ofDays(-1));
-            cluster.await(container.setRetentionPaused(false));
-            cluster.sleepMillis(GRACE_MILLIS / 2);
-            long firstOffset = cluster.getStartOffset(container, writer);
+            Writer writer = createWithText(cluster, container, "trucks/1");
+            cluster.sleepMillis(5000);
+            cluster.append(container, writer.newAppend(2, "more"));
+            cluster.await(container.setRetention(writer.segmentId(), new RetentionPolicy(1000, 4)));
+            cluster.sleepMillis(3 * GRACE_MILLIS);
+            assertThat(cluster.getStartOffset(container, writer)).isEqualTo(4);
 
-            cluster.store.setClockSkew(Duration.ZERO);
+            cluster.setNodeClockSkew(Duration.ZERO);
             cluster.sleepMillis(GRACE_MILLIS - 60_000);
 
-            assertThat(firstOffset)
-                    .as("the start offset while the clocks disagree")
-                    .isZero();
-            assertThat(cluster.getStartOffset(container, writer)).isEqualTo(12);
-            assertThat(readRecoverable(cluster, container, segmentId, 0)).isEqualTo("aaaabbbbcccc");
+            assertThat(cluster.getStartOffset(container, writer)).isEqualTo(8);
+            assertThat(readRecoverable(cluster, container, writer.segmentId(), 4))
+                    .isEqualTo("more");
+            assertThat(listRecoverable(cluster, container)
+                            .getFirst()
+                            .removals()
+                            .getLast()
+                            .startOffset())
+                    .isEqualTo(4);
         });
     }
 

@@ -1,0 +1,30 @@
+package io.epochstore.core.api;
+
+import com.google.common.primitives.ImmutableLongArray;
+import java.util.UUID;
+
+/**
+ * What a copy of a segment needs to recognize the resends of one writer.
+ *
+ * @param recentOffsets the increasing start offsets of the appends that may be retried; the last is that of {@code lastSequence}
+ * @param recentFingerprints for each of those appends, its length times 2^32 plus its CRC32C
+ */
+public record WriterProgress(
+        UUID writerId,
+        long lastSequence,
+        AppendDigest digest,
+        ImmutableLongArray recentOffsets,
+        ImmutableLongArray recentFingerprints) {
+    /** Returns the sequence of the first of {@code recentOffsets}. */
+    public long getFirstRetryableSequence() {
+        return lastSequence - recentOffsets.length() + 1;
+    }
+
+    public int getLength(int index) {
+        return (int) (recentFingerprints.get(index) >>> Integer.SIZE);
+    }
+
+    public long getEndOffset(int index) {
+        return recentOffsets.get(index) + getLength(index);
+    }
+}
