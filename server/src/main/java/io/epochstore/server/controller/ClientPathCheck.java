@@ -1,5 +1,6 @@
 package io.epochstore.server.controller;
 
+import java.time.Duration;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.server.heartbeat.PeerHealth;
@@ -10,18 +11,22 @@ import java.util.TreeMap;
 
 /**
  * Finds a member that is unreachable for clients that neither forward nor report, such as Kafka's. No probe uses their network
- * path. So one container whose steady appends have stopped is handed off, and the member is at fault if they then resume. Not
- * thread-safe.
+ * path. So one container whose steady appends have stopped is handed off, and the member is at fault if they then resume while
+ * those of its other containers do not. Not thread-safe.
  */
 final class ClientPathCheck {
+    /** A producer that has only paused resumes all its containers within this time. */
+    private static final Duration RESUMPTION_TIMEOUT = Duration.ofSeconds(1);
+
     private final ContainerReports reports;
     private final Map<Long, Check> checksByMember = new TreeMap<>();
 
     /**
-     * @param memberStopped whether all appends to the member had stopped, and not only those of a container that moved to it
+     * @param memberStopped whether all appends to the member had stopped, also those of a container that it keeps
      * @param idleTimeout ends a check in which no append arrives
+     * @param resumptionTimeout starts when an append arrives
      */
-    private record Check(int containerId, boolean memberStopped, Timer idleTimeout) {}
+    private record Check(int containerId, boolean memberStopped, Timer idleTimeout, Timer resumptionTimeout) {}
 
     ClientPathCheck(ContainerReports reports) {
         this.reports = reports;
@@ -55,6 +60,9 @@ final class ClientPathCheck {
                     || report.getWaitMillis() >= PeerHealth.STALL_TIMEOUT.toMillis();
         }
         if (owner != suspect && report.getAppendCount() > 0) {
+            if (check.memberStopped() && !check.resumptionTimeout().pollExpired(RESUMPTION_TIMEOUT, cluster.nowNanos())) {
+                return false;
+            }
             members.recordLostClients(suspect, check.memberStopped());
             return true;
         }
@@ -81,7 +89,7 @@ final class ClientPathCheck {
                             next.getContainersBuilder(containerId)
                                     .setTarget(target)
                                     .setPinned(false);
-                            checksByMember.put(member, new Check(containerId, memberStopped, new Timer()));
+                            checksByMember.put(member, new Check(containerId, memberStopped && stoppedIds.size() > 1, new Timer(), new Timer()));
                         }));
     }
 

@@ -273,6 +273,34 @@ class ContainerProgressTest extends ControllerFixture {
         assertThat(getExclusions()).containsExactly(Exclusion.UNUSABLE);
     }
 
+    /** The appends of the container that was handed off resume 0.6 s before the others. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void pauseOfTheOnlyProducerOfAMemberExcludesNobody(int containerCount) {
+        List<Integer> ownedIds = IntStream.range(0, CONTAINER_COUNT)
+                .filter(id -> owners[id] == 2)
+                .boxed()
+                .toList();
+        Assignment.Builder next = assignment.toBuilder();
+        IntStream.range(0, CONTAINER_COUNT).forEach(id -> next.getContainersBuilder(id).setPinned(true));
+        ownedIds.stream().skip(containerCount).forEach(id -> next.getContainersBuilder(id).setTarget(3));
+        assignment = next.build();
+        runForSeconds(10);
+        assertThat(countContainers(2)).isEqualTo(containerCount);
+
+        receivesAppends = (_, id) -> !ownedIds.subList(0, containerCount).contains(id);
+        runForSeconds(4);
+        assertThat(countContainers(2)).isEqualTo(containerCount - 1);
+        receivesAppends = (member, _) -> member != 2;
+        for (int step = 0; step < 20; step++) {
+            if (step == 3) {
+                receivesAppends = (_, _) -> true;
+            }
+            runStep();
+            assertThat(getExclusions()).isEmpty();
+        }
+    }
+
     @Test
     void moveThatStopsAppendsIsUndoneAndItsTargetKeepsOtherClients() {
         int movedId = moveContainerFromOneToTwo();
