@@ -25,7 +25,7 @@ After the freeze, 205 of 206 were caught. `restored-history-shares-chunks` fails
 
 - `.ci/run` failed at ce2cdc23, at a load average of 125: two tests that [were then changed](changed-checks-0.3.md), the examples for lack of the archive, and the cluster simulation, by its timeout and by seed 776. It passed at dee92b21.
 - In a fresh clone on two cores, before the freeze, `bin/epochstore demo` passed, and `mvn verify` took 50 minutes and had three failures: `ListenerMemoryTest`, and two new Kafka tests.
-  Other jobs used those cores for part of that time. The three classes passed there at dee92b21, but the [failure of `KafkaMemoryTest`](../../docs/known-issues.md#without-a-test) is not traced.
+  Other jobs used those cores for part of that time. The three classes passed there at dee92b21, but the [failure of `KafkaMemoryTest`](../../docs/known-issues.md) is not traced.
   A guess is that `ProduceHandler` asks whether a tenant is light without counting the batch; eight runs with and without that change did not reproduce the failure.
 - `.ci/run` then failed at 687ff3fe on the same assertion of `KafkaMemoryTest`, so that change is now made. Before it, a tenant was light until a container had charged its first batch, and concurrent large batches
   could all skip their reservation. The test is unchanged. No test forces that order, so the cause is inferred from the code.
