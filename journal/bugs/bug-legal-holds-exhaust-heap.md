@@ -9,4 +9,8 @@ A node with 256 containers and holds on 4,000 prefixes ran out of heap, and agai
 
 **Test.** `LimitHeapTest.rulesOfAllContainersFitTheShareOfRowsWhileCommandsWait`, `HoldTest.reloadedRulesIncludeUncommittedChanges`.
 
+The first version had a bug that seeds 49 and 91 of the container simulation found. Only row loads read the counters, so an epoch that began with a change of rules
+could lower the commit time, and no later checkpoint of that log succeeded. The load of the rules now reads them too
+(`HoldTest.commitTimeDoesNotDecreaseIfAnEpochStartsWithAChangeOfRules`).
+
 **Cost.** On a miss, the rules load after the rows of a command instead of beside them. About five full sets load at once. Beyond 24 MB of sets, they are read again.

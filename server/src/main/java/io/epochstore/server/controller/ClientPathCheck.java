@@ -1,9 +1,9 @@
 package io.epochstore.server.controller;
 
-import java.time.Duration;
 import io.epochstore.protocol.v1.peer.Assignment;
 import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.server.heartbeat.PeerHealth;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +60,8 @@ final class ClientPathCheck {
                     || report.getWaitMillis() >= PeerHealth.STALL_TIMEOUT.toMillis();
         }
         if (owner != suspect && report.getAppendCount() > 0) {
-            if (check.memberStopped() && !check.resumptionTimeout().pollExpired(RESUMPTION_TIMEOUT, cluster.nowNanos())) {
+            if (check.memberStopped()
+                    && !check.resumptionTimeout().pollExpired(RESUMPTION_TIMEOUT, cluster.nowNanos())) {
                 return false;
             }
             members.recordLostClients(suspect, check.memberStopped());
@@ -89,7 +90,13 @@ final class ClientPathCheck {
                             next.getContainersBuilder(containerId)
                                     .setTarget(target)
                                     .setPinned(false);
-                            checksByMember.put(member, new Check(containerId, memberStopped && stoppedIds.size() > 1, new Timer(), new Timer()));
+                            checksByMember.put(
+                                    member,
+                                    new Check(
+                                            containerId,
+                                            memberStopped && stoppedIds.size() > 1,
+                                            new Timer(),
+                                            new Timer()));
                         }));
     }
 

@@ -282,8 +282,11 @@ class ContainerProgressTest extends ControllerFixture {
                 .boxed()
                 .toList();
         Assignment.Builder next = assignment.toBuilder();
-        IntStream.range(0, CONTAINER_COUNT).forEach(id -> next.getContainersBuilder(id).setPinned(true));
-        ownedIds.stream().skip(containerCount).forEach(id -> next.getContainersBuilder(id).setTarget(3));
+        IntStream.range(0, CONTAINER_COUNT)
+                .forEach(id -> next.getContainersBuilder(id).setPinned(true));
+        ownedIds.stream()
+                .skip(containerCount)
+                .forEach(id -> next.getContainersBuilder(id).setTarget(3));
         assignment = next.build();
         runForSeconds(10);
         assertThat(countContainers(2)).isEqualTo(containerCount);

@@ -138,10 +138,17 @@ public final class CommandProcessor {
     private void startRuleLoad() {
         isLoadingRules = true;
         RuleCache.Load load = rows.rules.planLoad();
+        boolean needsCounters = !machine.hasCounters();
         context.startTask("load-rules", () -> {
             try {
-                var _ = state.read(
-                        snapshot -> load.readRules(snapshot, rules -> finishRuleLoad(() -> load.installRules(rules))));
+                // A change of rules loads no row, but needs a commit time like every operation.
+                Optional<StateMachine.InitialState> counters = readCounters(needsCounters);
+                var _ = state.read(snapshot -> load.readRules(
+                        snapshot,
+                        rules -> finishRuleLoad(() -> {
+                            counters.ifPresent(machine::installCounters);
+                            load.installRules(rules);
+                        })));
             } catch (CorruptObjectException failure) {
                 finishRuleLoad(() -> load.installFailure(context.damage().toMutationError(failure)));
             }
@@ -185,16 +192,17 @@ public final class CommandProcessor {
     /** Blocks. No row is usable without the counters, since every operation needs a commit time. */
     private LoadResult readRows(RowLoad load, boolean needsCounters) {
         try {
-            return new LoadResult(
-                    load.readRows(context, state),
-                    needsCounters
-                            ? Optional.of(
-                                    state.read(snapshot -> StateMachine.InitialState.load(snapshot, context.epoch())))
-                            : Optional.empty());
+            return new LoadResult(load.readRows(context, state), readCounters(needsCounters));
         } catch (CorruptObjectException failure) {
             return new LoadResult(
                     () -> load.installFailure(context.damage().toMutationError(failure)), Optional.empty());
         }
+    }
+
+    private Optional<StateMachine.InitialState> readCounters(boolean needsCounters) {
+        return needsCounters
+                ? Optional.of(state.read(snapshot -> StateMachine.InitialState.load(snapshot, context.epoch())))
+                : Optional.empty();
     }
 
     /** Stops applying commands, and returns those not applied; the caller fails them or passes them on. */

@@ -12,6 +12,7 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.bucket.SimulatedBuckets;
 import io.epochstore.core.container.TestCluster.Writer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -79,6 +80,26 @@ class HoldTest {
                     cluster.assertFailure(ErrorCode.SEGMENT_HELD, truckDeletion);
                     cluster.await(busDeletion);
                 });
+    }
+
+    @Test
+    void commitTimeDoesNotDecreaseIfAnEpochStartsWithAChangeOfRules() {
+        runScenario(cluster -> {
+            cluster.setNodeClockSkew(Duration.ofSeconds(20));
+            createWithText(cluster, cluster.openContainer("a"), "trucks/1");
+            cluster.setNodeClockSkew(Duration.ZERO);
+            Container container = cluster.openContainer("b");
+            CompletableFuture<Void> release = cluster.holdCreates("b", "/table/");
+
+            setRules(cluster, container, PREFIX_HOLD);
+
+            List<Long> commitTimesMillis = cluster.createInspector()
+                    .runQuery(version -> version.liveLog().stream()
+                            .map(chunk -> chunk.getHeader().commitTimeMillis())
+                            .toList());
+            assertThat(commitTimesMillis).hasSizeGreaterThan(1).isSorted();
+            release.complete(null);
+        });
     }
 
     @Test

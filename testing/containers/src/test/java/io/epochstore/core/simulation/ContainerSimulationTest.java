@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** To run other seeds, or to replay one: {@code -Dsimulation.firstSeed=N -Dsimulation.seedCount=M}. */
 class ContainerSimulationTest {
@@ -53,15 +51,21 @@ class ContainerSimulationTest {
         assertThat(checker.getAcknowledgementCount()).isPositive();
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5})
-    void seedReplaysExactly(long seed) {
-        ContainerSimulation.Result first = ContainerSimulation.runSeed(seed);
-        ContainerSimulation.Result second = ContainerSimulation.runSeed(seed);
+    /** Faults can leave a run without any response. Such a run is compared too, but does not count. */
+    @Test
+    void seedReplaysExactly() {
+        int runsWithResponses = 0;
+        for (long seed = 1; seed <= 10 && runsWithResponses < 5; seed++) {
+            ContainerSimulation.Result first = ContainerSimulation.runSeed(seed);
+            ContainerSimulation.Result second = ContainerSimulation.runSeed(seed);
+            List<Response> responses = first.history().getEvents(Response.class);
 
-        assertThat(second.fingerprint()).isEqualTo(first.fingerprint());
-        assertThat(second.history().getEvents(Response.class))
-                .isNotEmpty()
-                .isEqualTo(first.history().getEvents(Response.class));
+            assertThat(second.fingerprint()).as("seed %d", seed).isEqualTo(first.fingerprint());
+            assertThat(second.history().getEvents(Response.class))
+                    .as("seed %d", seed)
+                    .isEqualTo(responses);
+            runsWithResponses += responses.isEmpty() ? 0 : 1;
+        }
+        assertThat(runsWithResponses).isEqualTo(5);
     }
 }
