@@ -283,17 +283,20 @@ class KafkaNodeTest {
                 var emulator = new EmulatorClient(cluster.getEmulatorEndpoint().orElseThrow());
                 Admin admin = clients.createAdmin()) {
             long holdId = emulator.addFault(FaultRule.of(new FaultAction.Hold()).withKeyPattern("/log/"));
-            var _ = admin.deleteConsumerGroups(List.of("deletion"));
             Errors error;
-            do {
-                short version = 5;
-                connection.sendBytes(connection.encodeRequest(
-                        new SyncGroupRequestData().setGroupId("deletion").setMemberId("evicted"), version));
-                error = Errors.forCode(
-                        new SyncGroupResponseData(connection.receiveResponse(ApiKeys.SYNC_GROUP, version), version)
-                                .errorCode());
-            } while (error == Errors.UNKNOWN_MEMBER_ID);
-            emulator.removeFault(holdId);
+            try {
+                var _ = admin.deleteConsumerGroups(List.of("deletion"));
+                do {
+                    short version = 5;
+                    connection.sendBytes(connection.encodeRequest(
+                            new SyncGroupRequestData().setGroupId("deletion").setMemberId("evicted"), version));
+                    error = Errors.forCode(
+                            new SyncGroupResponseData(connection.receiveResponse(ApiKeys.SYNC_GROUP, version), version)
+                                    .errorCode());
+                } while (error == Errors.UNKNOWN_MEMBER_ID);
+            } finally {
+                emulator.removeFault(holdId);
+            }
 
             assertThat(error).isIn(Errors.NOT_COORDINATOR, Errors.COORDINATOR_NOT_AVAILABLE);
         }

@@ -23,7 +23,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ForkJoinPool;
@@ -36,9 +35,6 @@ import org.slf4j.LoggerFactory;
 /** Terminates TLS, and gives a connection to gRPC, the frame transport or an extension, according to ALPN or its first byte. Thread-safe. */
 final class ListenerProtocols {
     private static final Logger LOG = LoggerFactory.getLogger(ListenerProtocols.class);
-
-    /** A silent connection goes to gRPC, since an HTTP/2 client may wait for the server's settings. */
-    private static final Duration FIRST_BYTE_TIMEOUT = Duration.ofSeconds(2);
 
     /** Netty would copy a larger write into buffers of one TLS record each. */
     private static final int TLS_WRAP_BYTES = 128 << 10;
@@ -106,14 +102,15 @@ final class ListenerProtocols {
             this.grpcInitializer = grpcInitializer;
         }
 
+        /** The client sends first in every protocol, HTTP/2 included. A delay of its first byte therefore selects none. */
         @Override
         public void channelActive(ChannelHandlerContext context) {
             if (tlsContext.isEmpty()) {
                 var timer = context.executor()
                         .schedule(
-                                () -> selectProtocol(context, /* usesFrames= */ false),
-                                FIRST_BYTE_TIMEOUT.toMillis(),
-                                TimeUnit.MILLISECONDS);
+                                context.pipeline().get(ClientConnection.class)::closeSocket,
+                                RpcServer.IDLE_CONNECTION_TIMEOUT_MINUTES,
+                                TimeUnit.MINUTES);
                 timeout = () -> timer.cancel(false);
             }
         }

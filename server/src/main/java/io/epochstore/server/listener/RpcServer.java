@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's listener for gRPC and for frames. Services run on the event loops, so they must not block. Not thread-safe. */
 public final class RpcServer implements AutoCloseable {
     private static final int MAX_HEADER_BYTES = 8 << 10;
-    private static final long IDLE_CONNECTION_TIMEOUT_MINUTES = 5;
+    static final long IDLE_CONNECTION_TIMEOUT_MINUTES = 5;
 
     /** HTTP/2 writes at most the high mark in one system call, which by default is 64 KiB. */
     private static final WriteBufferWaterMark SOCKET_WRITE_BYTES = new WriteBufferWaterMark(512 << 10, 1 << 20);

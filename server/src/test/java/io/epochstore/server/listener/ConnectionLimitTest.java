@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.security.ListenerSecurity;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -27,7 +30,7 @@ class ConnectionLimitTest {
                         ByteBufAllocator.DEFAULT)) {
             int port = server.resolvePort();
             try (var first = new Socket(host, port)) {
-                assertThat(first.getInputStream().read()).isNotNegative();
+                assertThat(isAccepted(first)).isTrue();
                 assertThat(isAccepted(host, port)).isFalse();
             }
             while (!isAccepted(host, port)) {
@@ -36,10 +39,19 @@ class ConnectionLimitTest {
         }
     }
 
-    /** A server sends its HTTP/2 settings on each connection that it keeps. */
     private static boolean isAccepted(InetAddress host, int port) throws IOException {
         try (var socket = new Socket(host, port)) {
+            return isAccepted(socket);
+        }
+    }
+
+    /** A server answers the HTTP/2 preface on each connection that it keeps, and closes or resets the others. */
+    private static boolean isAccepted(Socket socket) throws IOException {
+        try {
+            socket.getOutputStream().write(ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf()));
             return socket.getInputStream().read() >= 0;
+        } catch (SocketException _) {
+            return false;
         }
     }
 }
