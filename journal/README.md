@@ -25,9 +25,14 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [The commit cycle](decisions/commit-cycle.md)
 - [Histories](decisions/histories.md)
 - [The seams of the code](decisions/structure.md)
+- [The state of an import](decisions/import-state.md)
+- [Fencing Kafka's catalog](decisions/kafka-catalog-fencing.md)
+- [Backups that a prune must keep](decisions/backup-protection.md)
 
 ### Shared resources
 
+- [The heap of a node](decisions/heap-inventory.md), and [of its Kafka listener](decisions/kafka-memory.md)
+- [The phases of the CI](decisions/ci-phases.md)
 - [One scheduler for a node's store requests](decisions/store-scheduler.md)
 - [Placing chunks in buckets](decisions/bucket-placement.md)
 - [Catch-ups and shared reads](decisions/shared-reads.md)
@@ -196,6 +201,7 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 Each `bug-*.md` file in [bugs](bugs/) describes one bug, and is named after its symptom. The [known issues](../docs/known-issues.md) list those that are open. These files cover several bugs each:
 
 - [Verdicts on the recorded bugs](bugs/verdicts.md)
+- [A review of the losses that were claimed to have no fix](bugs/claimed-impossible-review.md)
 - [The losses and hangs of version 0.2.0, and their tests](bugs/closed-bugs-of-0.2.md)
 - [Failing simulation seeds](bugs/failing-simulation-seeds.md)
 - [Bugs found by review and fuzzing](bugs/bugs-found-by-review.md)

@@ -4,6 +4,36 @@ One verdict for each fault, limit and gap that the journal, the documents and th
 from the bug files, the tests and the commits; "reproduced in a test" refers to the linked expected failure. "Not tried" means that no attempt to reproduce or fix the entry is
 recorded since that commit. A missing feature is no bug. [Another table](closed-bugs-of-0.2.md) names the tests of the losses and hangs of version 0.2.0.
 
+The [known issues](../../docs/known-issues.md) are the current list of open bugs. This first table has the verdicts of format 9 on the recorded losses and wrong answers, and replaces the rows of the second where they differ.
+
+| Entry | Verdict |
+|---|---|
+| A lost last commit while ZooKeeper is late or down | [Fixed for one lost object](bug-late-witness-hides-lost-chunk.md). Open for a rollback, with [a fix left to try](claimed-impossible-review.md) |
+| An outdated store with an empty ZooKeeper; a test cluster on a snapshot | [Open](bug-snapshot-at-original-endpoint.md). The claim that no fix exists is refuted, and none is built |
+| The store destroys the only copy | Impossible without a second copy |
+| Another tool's copy lacks appends | The loss is impossible to prevent. [Its silence](bug-restore-discards-epoch-silently.md) is open |
+| A paused node after lost seals and fences | [Fixed while ZooKeeper works](bug-suspension-bypasses-witness.md). Otherwise open, with a fix left to try |
+| Stopped clocks during a fence lease | Open, without a test. The claim that no fix exists is refuted |
+| The only log bucket is lost | [Partly fixed](bug-rejected-log-put-discards-log.md) |
+| Unsafe stores behind a proxy; lifecycle rules of an accepted bucket; MinIO's overwrite after a read error | Not tried |
+| `repair` omits a segment without any trace; a paused owner in a retired bucket; a step of all clocks without a record | Not tried |
+| A lost chunk loses a hold | [Fixed](bug-lost-hold-omits-later-segments.md) |
+| A late DELETE removes a repaired backup chunk; one damaged chunk spoils later backups | [Partly fixed](bug-repository-damage-spoils-later-backups.md) |
+| Commands that destroy what they should save | Fixed for [restores](bug-restore-removes-restored-bytes.md), [test clusters](bug-test-cluster-replaces-latest-backup.md) and [recoveries](bug-grace-period-ends-during-recovery.md). [Partly](bug-prune-drops-held-or-read-backup.md) for prunes |
+| A Kafka group skips records after a restore with a wrong clock | Fixed for offsets that format 9 has committed |
+| A prefix consumer misses a collected segment | [Fixed within the grace period](bug-prefix-consumer-misses-collected-segment.md) |
+| A resend with equal length and checksum, or from a client of 0.2 | Not tried |
+| A deleted segment returns after `repair` | [Fixed for a corrupt block](bug-deleted-segment-returns-suspended.md), open for a lost chunk |
+| `fsck` passes a lost last log chunk | [Fixed once a node has tried to open the container](bug-repair-needs-reported-key.md) |
+| Resends apply twice after a recovery | [Fixed for copies](bug-copy-applies-resends-twice.md), open after `repair resolve --reopen` |
+| An old node drops an attribute update | [Fixed for the Java client](bug-old-node-drops-annotations.md) |
+| Outdated attributes of a segment that is recovered after a repair; corruption in the owner's memory | Not tried |
+| Retention splits a restored append | [Fixed](bug-retention-splits-restored-append.md) for new copies |
+| A failed change of a topic's retention leaves different limits | [Fixed](../decisions/kafka-catalog-fencing.md) |
+| Needless reports and suspensions; damage that the status omits; a lost checkpoint of format 1 or 2 | Not tried |
+| An append behind a mismatched resend | [Open](bug-api-steps-omit-resend-rule.md); three fixes were rejected by reading |
+| Unknown segments after a restore, a retirement and a repair | Not reproduced as a fault. They were probably suspended segments under `lost+found/` |
+
 | Entry | Verdict | Evidence or reason |
 |---|---|---|
 | **Lost data** | | |
