@@ -20,13 +20,12 @@ that grows with input or outlives a response. The list comes from reading the co
 | Replay of the live log for a scan | Formerly all puts of the segment | The page, and the deletions in its range; one replay for each container |
 | Read-ahead of attribute scans and listings | Expired and deleted rows | *New:* the query's charge, or one of four permits |
 | Rows of `MeasureUsage` and `MeasureRemovedBytes` | Formerly all segments of the live log | *New:* pages of 1,024, within their charge |
-| Fixed structures of a container | Containers | *New:* 40 KB each, which the append budget yields beyond 256 |
+| Fixed structures of a container | Containers | *New:* 40 KB each, which the append budget yields beyond 256. Placement limits their number (`ContainerLimits`) |
 | Tasks and requests of background jobs | Containers | *New:* 128 passes of each job |
 | Waits that have timed out | Duration of an outage | *New:* unlinked |
 
 ## Still without a budget
 
-- The number of containers on a node. Above about 4,500 their fixed heap leaves too little, and placement does not know that.
 - The tasks of checkpoints and publications: up to three for each container while the store is slow.
 - Table blocks that a row load has received while an earlier one is outstanding: up to 8 MB for each load, and four loads for each container.
 - `ChangeRules` and `ImportMetadata` of up to 1 MiB are charged 16 KiB while they await receipts, once their call has ended.

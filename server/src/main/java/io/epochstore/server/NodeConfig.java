@@ -9,6 +9,7 @@ import io.epochstore.core.container.ContainerConfig;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.server.listener.ListenerLimits;
+import io.epochstore.server.placement.ContainerLimits;
 import io.epochstore.server.security.ListenerSecurity;
 import io.epochstore.server.security.ZooKeeperSecurity;
 import java.net.InetSocketAddress;
@@ -69,6 +70,7 @@ public record NodeConfig(
                 .setNodeId(nodeId)
                 .setZone(zone)
                 .setFormatVersion(Format.VERSION)
+                .setMaxContainerCount(ContainerLimits.computeLimit(limits.heapBytes()))
                 .setClientAddress(advertised.toString())
                 .setPeerAddress(requireNonNullElse(peerAddress, advertised).toString())
                 .build();

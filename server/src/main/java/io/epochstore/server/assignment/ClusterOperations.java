@@ -11,6 +11,7 @@ import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.protocol.v1.peer.MemberEntry;
 import io.epochstore.protocol.v1.peer.StoreIdentity;
+import io.epochstore.server.placement.ContainerLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,11 @@ public final class ClusterOperations {
                         .filter(entry -> entry.getLive() && entry.getMember().equals(member.getMember()))
                         .findFirst()
                         .orElseThrow(() -> new NodeUnsuitableException("node " + targetNodeId + " has failed")));
+                if (ContainerLimits.isAtLimit(member.getMember(), assignment)) {
+                    throw new NodeUnsuitableException(
+                            "node %s has the %s containers that its heap holds, and accepts no more"
+                                    .formatted(targetNodeId, ContainerLimits.getLimit(member.getMember())));
+                }
                 setTarget(assignment.getContainersBuilder(containerId), member.getMember());
             }
         });

@@ -9,6 +9,8 @@ import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.health.MemberHealth;
 import io.epochstore.server.heartbeat.PeerHealth;
+import io.epochstore.server.placement.ContainerLimits;
+import io.epochstore.server.placement.ContainerPlacement;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -42,6 +44,18 @@ final class DecisionLogger {
             }
         }
         removed.keySet().forEach(member -> logRemoval(member, cluster));
+        ContainerLimits.describeShortage(next).ifPresent(shortage -> {
+            long unownedCount = countUnownedContainers(next);
+            if (unownedCount > 0 && unownedCount != countUnownedContainers(previous)) {
+                LOG.warn("{} containers stay closed: {}", unownedCount, shortage);
+            }
+        });
+    }
+
+    private static long countUnownedContainers(Assignment assignment) {
+        return assignment.getContainersList().stream()
+                .filter(entry -> entry.getOwner() == ContainerPlacement.NO_MEMBER)
+                .count();
     }
 
     /** Logs what another controller has decided about {@code self}, where its operator will look first. */

@@ -15,6 +15,7 @@ import io.epochstore.server.health.MemberHealth;
 import io.epochstore.server.health.ProbeComparison;
 import io.epochstore.server.heartbeat.PeerHealth;
 import io.epochstore.server.placement.Availability;
+import io.epochstore.server.placement.ContainerLimits;
 import io.epochstore.server.placement.MemberPlacement;
 import io.epochstore.server.placement.Uptime;
 import java.time.Duration;
@@ -36,6 +37,7 @@ import java.util.stream.DoubleStream;
 final class LiveMembers {
     private static final double MAX_WEIGHT_FACTOR = 2;
 
+    private final Assignment.Builder assignment;
     private final Observation cluster;
     private final MembershipPolicy membership;
     private final ProbeComparison probes;
@@ -57,6 +59,7 @@ final class LiveMembers {
     /** Creates a view of the members of {@code next}, whose entries it changes. */
     LiveMembers(
             Assignment.Builder next, MembershipPolicy membership, CapacityEstimator capacities, Observation cluster) {
+        this.assignment = next;
         this.capacities = capacities;
         this.cluster = cluster;
         this.membership = membership;
@@ -79,22 +82,29 @@ final class LiveMembers {
         return entries.keySet();
     }
 
-    /** Omits the members that are excluded as slow, which thus fail over. Their handoffs would stall appends for longer. */
+    /**
+     * Omits the members that are excluded as slow, which thus fail over. Their handoffs would stall appends for longer. If the
+     * others cannot hold all containers, a slow member drains instead, and keeps the rest.
+     */
     Map<Long, MemberPlacement> getPlacements() {
         boolean avoidsRefusing = entries.keySet().stream()
                 .anyMatch(
                         member -> !isRefusing(member) && getAvailability(member).isDestination());
         double weightFactor = computeWeightFactor();
-        return Maps.toMap(selectMembers(member -> !isSlow(member)), member -> {
-            Availability availability = getAvailability(member);
-            return new MemberPlacement(
-                    avoidsRefusing && isRefusing(member) && availability.isDestination()
-                            ? Availability.DEGRADED
-                            : availability,
-                    getUptime(member),
-                    Math.min(1, getWeight(member) * (saturatedMembers.contains(member) ? 1 : weightFactor)),
-                    getFormatVersion(member));
-        });
+        return Maps.toMap(
+                selectMembers(member -> !isSlow(member)
+                        || ContainerLimits.describeShortage(assignment).isPresent()),
+                member -> {
+                    Availability availability = getAvailability(member);
+                    return new MemberPlacement(
+                            avoidsRefusing && isRefusing(member) && availability.isDestination()
+                                    ? Availability.DEGRADED
+                                    : availability,
+                            getUptime(member),
+                            Math.min(1, getWeight(member) * (saturatedMembers.contains(member) ? 1 : weightFactor)),
+                            getFormatVersion(member),
+                            ContainerLimits.getLimit(getEntry(member).getMember()));
+                });
     }
 
     /** Returns the destinations that have spare capacity, and no container to open. */
@@ -352,7 +362,8 @@ final class LiveMembers {
     private Set<Long> getOtherDestinations(long member) {
         return selectMembers(other -> other != member
                 && getFormatVersion(other) >= getFormatVersion(member)
-                && getAvailability(other).isDestination());
+                && getAvailability(other).isDestination()
+                && !ContainerLimits.isAtLimit(getEntry(other).getMember(), assignment));
     }
 
     private Availability getAvailability(long member) {

@@ -22,6 +22,8 @@ import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.server.assignment.EpochPositions;
+import io.epochstore.server.placement.ContainerLimits;
+import io.epochstore.server.placement.ContainerPlacement;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
@@ -82,6 +84,14 @@ final class ContainerSupervisor {
         ContainerInstance current = instance;
         if (failure == null && current != null) {
             return current.getContainer();
+        }
+        if (roles.getEntry().getOwner() == ContainerPlacement.NO_MEMBER) {
+            ContainerLimits.describeShortage(context.coordinator().getView().assignment())
+                    .ifPresent(shortage -> {
+                        throw new RequestException(
+                                ErrorReason.CONTAINER_UNAVAILABLE,
+                                "container " + containerId + " is closed: " + shortage);
+                    });
         }
         String subject =
                 "container " + containerId + " on node " + context.self().getNodeId();

@@ -5,6 +5,8 @@ import io.epochstore.protocol.v1.Route;
 import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.placement.ContainerLimits;
+import io.epochstore.server.placement.ContainerPlacement;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -60,7 +62,21 @@ public final class RoutingTable {
                     .ifPresent(
                             owner -> mergeRoute(createRoute(containerId, owner, entry.getEpoch(), entry.getServing())));
         }
+        if (ContainerLimits.describeShortage(view.assignment()).isPresent()) {
+            view.findMember(view.assignment().getController())
+                    .ifPresent(controller -> routeUnownedContainers(view, controller));
+        }
         listeners.forEach(Runnable::run);
+    }
+
+    /** Clients would otherwise wait for a route or for a failed owner, and never receive the reason. */
+    private void routeUnownedContainers(ClusterView view, Member controller) {
+        for (int containerId = 0; containerId < view.assignment().getContainersCount(); containerId++) {
+            ContainerEntry entry = view.getContainer(containerId);
+            if (entry.getOwner() == ContainerPlacement.NO_MEMBER) {
+                mergeRoute(createRoute(containerId, controller, entry.getEpoch(), false));
+            }
+        }
     }
 
     /** After a restore, new routes may have lower epochs than the known ones. */

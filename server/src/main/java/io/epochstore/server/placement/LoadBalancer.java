@@ -67,13 +67,13 @@ final class LoadBalancer {
                         1,
                         members.stream().mapToInt(MemberLoad::getContainerCount).sum());
         MemberLoad leastLoaded = members.stream()
-                .filter(member -> !member.isCongested())
+                .filter(member -> !member.isCongested() && member.isBelowLimit())
                 .min(Comparator.comparingDouble(member -> member.getLoadWith(meanContainerLoad)))
-                .orElseThrow();
-        int leastLoadedIndex = members.indexOf(leastLoaded);
-        if (leastLoaded.getHandoffCapacity() == 0) {
+                .orElse(null);
+        if (leastLoaded == null || leastLoaded.getHandoffCapacity() == 0) {
             return Optional.empty();
         }
+        int leastLoadedIndex = members.indexOf(leastLoaded);
         boolean underloaded = leastLoaded.getLoad() < UNDERLOAD_RATIO * computeMeanLoadWithoutHotMembers();
         for (MemberLoad source :
                 members.subList(leastLoadedIndex + 1, members.size()).reversed()) {

@@ -99,7 +99,23 @@ final class MemberLoad {
     /** Returns how many more handoffs to this member may start now. An empty member, whose JVM is likely cold, starts with one. */
     int getHandoffCapacity() {
         int ownedCount = containers.size() - incomingHandoffCount;
-        return Math.max(0, Math.min(1 + ownedCount, Placement.MAX_INCOMING_HANDOFFS) - incomingHandoffCount);
+        return Math.clamp(
+                Math.min(1 + ownedCount, Placement.MAX_INCOMING_HANDOFFS) - incomingHandoffCount,
+                0,
+                getFreeContainerCount());
+    }
+
+    boolean canReceive(ContainerPlacement container) {
+        return getFormatVersion() >= container.formatVersion() && isBelowLimit();
+    }
+
+    boolean isBelowLimit() {
+        return getFreeContainerCount() > 0;
+    }
+
+    /** An outgoing container stays open until its handoff completes, and remains if that fails. */
+    private int getFreeContainerCount() {
+        return Math.max(0, placement.maxContainerCount() - containers.size() - outgoingHandoffCount);
     }
 
     /** Returns the containers that balancing may move to {@code destination} now, by descending load. */

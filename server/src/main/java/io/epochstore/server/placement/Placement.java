@@ -78,7 +78,8 @@ public final class Placement {
 
     /**
      * Returns {@code current} with new owners for the containers that have no live one, and new handoff targets. A
-     * live owner loses a container only through a handoff, unless it is saturated.
+     * live owner loses a container only through a handoff, unless it is saturated. No member receives a container beyond its
+     * limit, so a container may remain without an owner, or on a draining one.
      *
      * @param current indexed by container id
      * @param liveMembers every member that is not failed
@@ -106,15 +107,16 @@ public final class Placement {
 
     /** Returns the members that can read {@code formatVersion}. Degraded ones are included only if there is no other. */
     private List<MemberLoad> getDestinations(int formatVersion) {
-        return destinationsByFormat.computeIfAbsent(formatVersion, _ -> {
-            List<MemberLoad> capable = loads.values().stream()
-                    .filter(member -> member.getFormatVersion() >= formatVersion)
-                    .toList();
-            List<MemberLoad> preferred = capable.stream()
-                    .filter(member -> member.getAvailability().isDestination())
-                    .toList();
-            return preferred.isEmpty() ? capable : preferred;
-        });
+        return destinationsByFormat.computeIfAbsent(
+                formatVersion, _ -> selectDestinations(member -> member.getFormatVersion() >= formatVersion));
+    }
+
+    private List<MemberLoad> selectDestinations(Predicate<MemberLoad> isCapable) {
+        List<MemberLoad> capable = loads.values().stream().filter(isCapable).toList();
+        List<MemberLoad> preferred = capable.stream()
+                .filter(member -> member.getAvailability().isDestination())
+                .toList();
+        return preferred.isEmpty() ? capable : preferred;
     }
 
     private boolean assignUnownedContainers() {
@@ -125,8 +127,10 @@ public final class Placement {
         }
         penalizeColdMembers();
         for (ContainerPlacement container : unowned) {
-            MemberLoad destination = selectDestination(container);
-            addToMember(container.withOwner(destination.getMember()), destination);
+            if (hasDestination(container)) {
+                MemberLoad destination = selectDestination(container);
+                addToMember(container.withOwner(destination.getMember()), destination);
+            }
         }
         return true;
     }
@@ -147,6 +151,7 @@ public final class Placement {
                 }
                 getDestinations(container.formatVersion()).stream()
                         .filter(member -> spareMembers.contains(member.getMember())
+                                && member.isBelowLimit()
                                 && receivers.count(member.getMember()) < MAX_SHED_CONTAINERS_PER_MEMBER
                                 && member.getLoadWith(container.load()) <= LoadBalancer.OVERLOAD_RATIO * meanLoad)
                         .min(Comparator.comparingDouble(member -> member.getLoadWith(container.load())))
@@ -177,6 +182,9 @@ public final class Placement {
                 .filter(MemberLoad::isStarting)
                 .forEach(member -> member.addPenalty(STARTUP_PENALTY_RATIO * meanLoad));
         for (ContainerPlacement container : selectByDescendingLoad(this::awaitsDrain)) {
+            if (!hasDestination(container)) {
+                continue;
+            }
             MemberLoad destination = selectDestination(container);
             if (destination.isStarting() || destination.getHandoffCapacity() == 0) {
                 return;
@@ -192,7 +200,7 @@ public final class Placement {
     private MemberLoad selectDestination(ContainerPlacement container) {
         Comparator<MemberLoad> byLoad = Comparator.comparingDouble(member -> member.getLoadWith(container.load())
                 + (member.isCongested() ? CONGESTION_PENALTY_RATIO * meanLoad : 0));
-        List<MemberLoad> destinations = getDestinations(container.formatVersion());
+        List<MemberLoad> destinations = selectDestinations(member -> member.canReceive(container));
         if (container.load() <= meanLoad) {
             return Collections.min(destinations, byLoad);
         }
@@ -204,7 +212,7 @@ public final class Placement {
     }
 
     private boolean hasDestination(ContainerPlacement container) {
-        return !getDestinations(container.formatVersion()).isEmpty();
+        return loads.values().stream().anyMatch(member -> member.canReceive(container));
     }
 
     private boolean awaitsDrain(ContainerPlacement container) {

@@ -41,6 +41,9 @@ abstract class ControllerFixture {
     /** The stored format of the members that register next. */
     int formatVersion;
 
+    /** The container limit of the members that register next; 0 for none. */
+    int maxContainerCount;
+
     enum Stall {
         SILENCE,
         STORE
@@ -89,6 +92,7 @@ abstract class ControllerFixture {
                         .setIncarnation(incarnation)
                         .setNodeId(nodeId)
                         .setFormatVersion(formatVersion)
+                        .setMaxContainerCount(maxContainerCount)
                         .build());
     }
 

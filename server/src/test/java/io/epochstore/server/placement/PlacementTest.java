@@ -162,7 +162,7 @@ class PlacementTest {
     void targetSucceedsOwnerThatFailsDuringHandoff() {
         List<ContainerPlacement> moving = List.of(new ContainerPlacement(0, 1, 3, 1, true, 0));
 
-        var accepting = new MemberPlacement(Availability.ACCEPTING, Uptime.WARM, 1, 0);
+        var accepting = new MemberPlacement(Availability.ACCEPTING, Uptime.WARM, 1, 0, ContainerLimits.UNLIMITED);
 
         assertThat(Placement.planPlacement(moving, Map.of(2L, accepting, 3L, accepting), Set.of()))
                 .containsExactly(new ContainerPlacement(0, 3, NO_MEMBER, 1, true, 0));
@@ -263,7 +263,8 @@ class PlacementTest {
                                     availability,
                                     uptimes.getOrDefault(member, Uptime.WARM),
                                     weights.getOrDefault(member, 1.0),
-                                    0)),
+                                    0,
+                                    ContainerLimits.UNLIMITED)),
                     Set.of());
         }
 

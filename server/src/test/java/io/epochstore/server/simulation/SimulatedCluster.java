@@ -37,6 +37,7 @@ final class SimulatedCluster {
     private final Map<String, SimulatedNode> latestNodesByHost = new HashMap<>();
     private final List<Consumer<ReceivedCall>> callObservers = new ArrayList<>();
     private int formatVersion = Format.VERSION;
+    private int maxContainerCount;
 
     record ReceivedCall(Endpoint caller, String fullMethodName) {}
 
@@ -154,6 +155,15 @@ final class SimulatedCluster {
     Cancellable addCallObserver(Consumer<ReceivedCall> observer) {
         callObservers.add(observer);
         return () -> callObservers.remove(observer);
+    }
+
+    int getMaxContainerCount() {
+        return maxContainerCount;
+    }
+
+    /** Sets the container limit that later processes announce; 0 for none. */
+    void setMaxContainerCount(int count) {
+        maxContainerCount = count;
     }
 
     int getFormatVersion() {

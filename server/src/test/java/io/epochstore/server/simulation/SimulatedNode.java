@@ -74,6 +74,7 @@ final class SimulatedNode {
                 .setClientAddress(address)
                 .setPeerAddress(address)
                 .setFormatVersion(cluster.getFormatVersion())
+                .setMaxContainerCount(cluster.getMaxContainerCount())
                 .build();
         var allocator = new TrackingAllocator();
         var platform = new NodePlatform(
