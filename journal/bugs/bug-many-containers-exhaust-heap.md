@@ -8,12 +8,18 @@ A node that inherited 4,096 containers spent its time in full collections, or ex
 **Fix.** An idle job has no thread (`Scheduler.startAfter`), each job runs in at most 128 containers at once (`PassPermits`), name versions are allocated at the first deletion, and a wait unlinks itself. The append budget yields to the remaining 40 KB of each container beyond 256.
 Removing the threads alone was not enough: the heap then held 25,000 threads of running jobs and checkpoints.
 With all of this, one node took over all 4,096 in 87 s on four busy cores. The run still failed, because the emulator then reached its 6 GB.
-Nothing limits the containers of a node yet.
+The emulator rounds each object up to 16 KiB. With a larger one the run passed: 1.5 GB of appends left 2.7 GB in 230,000 objects, log and packs included,
+for which the emulator needs 3.8 to 6.5 GB. The slowest append took 118 s of its 120 s, on a loaded machine.
 
-**Test.** `LimitHeapTest.idleContainersHaveLittleHeapWhichMutationsYield`, `LimitHeapTest.stalledJobRunsInALimitedNumberOfContainersAndThenInAll`, `TaskScopeTest`.
+More containers still ended a node, so each member now announces a limit of one for each 120 KiB of heap (`ContainerLimits`), which placement never exceeds.
+The controller enforces it, and not the host: a host that refuses looks stalled, and would cause moves and exclusions.
+A container without an owner is routed to the controller, because its clients would otherwise see only a timeout without a reason.
+
+**Test.** `LimitHeapTest.idleContainersHaveLittleHeapWhichMutationsYield`, `LimitHeapTest.stalledJobRunsInALimitedNumberOfContainersAndThenInAll`, `TaskScopeTest`, `ContainerLimitTest`, `ContainerLimitScenarioTest`.
 
 The new scheduling changes every simulated run. In an intermediate version, seed 2 of `OutageRecoveryTest` took 37.0 s against its bound of 35 s.
 5 of 101 seeds exceeded the bound in that version and 2 of 108 before it, at the same median of 31.2 s. In the two traced seeds, the slowest containers were the takeovers
 of one node, as in [the outage decision](../decisions/outage-recovery.md). That tail is not fixed: starting a due pass without a timer only changed which seeds show it.
 
 **Cost.** A task and a timer for each pass. Above 128 containers passes may wait, and above 256 the append budget is smaller.
+While containers have no owner, the controller visits all containers on each tick.
