@@ -10,7 +10,7 @@ import java.util.Optional;
 public final class ContainerLimits {
     public static final int UNLIMITED = Integer.MAX_VALUE;
 
-    /** A container's fixed heap of about 40 KB may take a third of the heap. A default node then holds 4,189. */
+    /** A container's fixed heap of about 40 KB may take a third of the heap. A default node then holds about 4,200. */
     private static final int HEAP_BYTES_PER_CONTAINER = 120 << 10;
 
     private ContainerLimits() {}
