@@ -8,8 +8,9 @@ A node that inherited 4,096 containers spent its time in full collections, or ex
 **Fix.** An idle job has no thread (`Scheduler.startAfter`), each job runs in at most 128 containers at once (`PassPermits`), name versions are allocated at the first deletion, and a wait unlinks itself. The append budget yields to the remaining 40 KB of each container beyond 256.
 Removing the threads alone was not enough: the heap then held 25,000 threads of running jobs and checkpoints.
 With all of this, one node took over all 4,096 in 87 s on four busy cores. The run still failed, because the emulator then reached its 6 GB.
-The emulator rounds each object up to 16 KiB. With a larger one the run passed: 1.5 GB of appends left 2.7 GB in 230,000 objects, log and packs included,
-for which the emulator needs 3.8 to 6.5 GB. The slowest append took 118 s of its 120 s, on a loaded machine.
+The emulator rounds each object up to 16 KiB. With a larger one, 1.5 GB of appends left 2.7 GB in 230,000 objects, log and packs included,
+for which the emulator needs 3.8 to 6.5 GB. The node survived both of two such runs on a loaded machine, and took over everything in 90 and 101 s.
+In the first, the slowest append took 118 s. In the second, 503 of 1.5 million appends exceeded their timeout of 120 s. That slowness is not fixed.
 
 More containers still ended a node, so each member now announces a limit of one for each 120 KiB of heap (`ContainerLimits`), which placement never exceeds.
 The controller enforces it, and not the host: a host that refuses looks stalled, and would cause moves and exclusions.
