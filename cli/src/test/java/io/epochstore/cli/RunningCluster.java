@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
 
 /** A local cluster of real processes in which every container serves, and a client of it. */
 public record RunningCluster(LocalCluster processes, EpochstoreClient client) implements AutoCloseable {
-    static final int CONTAINER_COUNT = 4;
+    public static final int CONTAINER_COUNT = 4;
 
     public static RunningCluster start(Path directory, int nodeCount) throws InterruptedException {
         LocalCluster processes = LocalCluster.start(
@@ -48,7 +48,7 @@ public record RunningCluster(LocalCluster processes, EpochstoreClient client) im
         return bytes;
     }
 
-    S3Stores openStores() {
+    public S3Stores openStores() {
         return S3Stores.open(
                 StoreUri.parseList(processes.getStoreUri()),
                 SystemEnvironment.create(),

@@ -147,7 +147,16 @@ public final class RecoverCommand implements Runnable {
                 workers.shutdownNow();
             }
             if (!dryRun && !removedOnly && maxLength == null) {
-                KafkaTopicRecovery.recoverTopics(client, recoveredNames, printer);
+                // Only a request for a whole topic has failed if partitions are missing.
+                KafkaTopicRecovery.recoverTopics(client, recoveredNames, printer).stream()
+                        .map(Object::toString)
+                        .filter(topicPrefix -> prefix != null && topicPrefix.startsWith(prefix))
+                        .forEach(topicPrefix -> failures.recordFailure(
+                                topicPrefix,
+                                new CommandFailedException(
+                                        ExitCodes.CONFLICT,
+                                        "the Kafka topic stays deleted, because it lacks partitions. Restore them, or give up"
+                                                + " their records with 'segment create', and repeat this command")));
             }
         }
         failures.throwIfFailed();

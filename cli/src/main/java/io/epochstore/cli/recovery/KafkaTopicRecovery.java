@@ -1,5 +1,6 @@
 package io.epochstore.cli.recovery;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;
@@ -12,6 +13,7 @@ import io.epochstore.kafka.topic.TopicRecovery.Result;
 import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SystemEnvironment;
 import io.grpc.Deadline;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -31,13 +33,18 @@ public final class KafkaTopicRecovery {
 
     private KafkaTopicRecovery() {}
 
-    /** Call it after segments were recovered. Prints a message for each topic that they belong to, unless that exists already. */
-    public static void recoverTopics(EpochstoreClient client, Collection<String> segmentNames, ResultPrinter printer) {
-        recoverTopics(client, segmentNames, /* removesLimits= */ false, (_, _) -> false, _ -> false, printer);
+    /**
+     * Call it after segments were recovered. Prints a message for each topic that they belong to, unless that exists already. Returns the
+     * prefixes of the topics that stay deleted because they lack partitions.
+     */
+    public static List<SegmentPrefix> recoverTopics(
+            EpochstoreClient client, Collection<String> segmentNames, ResultPrinter printer) {
+        return recoverTopics(client, segmentNames, /* removesLimits= */ false, (_, _) -> false, _ -> false, printer);
     }
 
     /** Like the other overload, with the parameters of {@link TopicRecovery#recoverTopic}. A topic also returns without limits if {@code wouldRemoveBytes} holds for them and one of its segments. */
-    public static void recoverTopics(
+    @CanIgnoreReturnValue
+    public static List<SegmentPrefix> recoverTopics(
             EpochstoreClient client,
             Collection<String> segmentNames,
             boolean removesLimits,
@@ -50,7 +57,7 @@ public final class KafkaTopicRecovery {
                 .distinct()
                 .toList();
         if (prefixes.isEmpty()) {
-            return;
+            return List.of();
         }
         Scheduler scheduler = SystemEnvironment.create().scheduler();
         var recovery = new TopicRecovery(new ClientSegmentAccess(client, scheduler), scheduler);
@@ -65,16 +72,19 @@ public final class KafkaTopicRecovery {
             Set<SegmentPrefix> latest = prefixes.stream()
                     .filter(prefix -> recovery.isLatest(prefix, NO_DEADLINE))
                     .collect(Collectors.toSet());
+            List<SegmentPrefix> incomplete = new ArrayList<>();
             prefixes.stream()
                     .sorted(Comparator.comparing(prefix -> !latest.contains(prefix)))
-                    .forEach(prefix -> describeResult(
-                                    prefix,
-                                    recovery.recoverTopic(
-                                            prefix,
-                                            removesLimits || losesBytes.test(prefix),
-                                            isAbsentFromSource,
-                                            NO_DEADLINE))
-                            .ifPresent(message -> printer.printResult(Map.of("kafkaTopic", message), message)));
+                    .forEachOrdered(prefix -> {
+                        Result result = recovery.recoverTopic(
+                                prefix, removesLimits || losesBytes.test(prefix), isAbsentFromSource, NO_DEADLINE);
+                        describeResult(prefix, result)
+                                .ifPresent(message -> printer.printResult(Map.of("kafkaTopic", message), message));
+                        if (result instanceof Result.Incomplete) {
+                            incomplete.add(prefix);
+                        }
+                    });
+            return incomplete;
         } catch (ApiException refusal) {
             throw new CommandFailedException(ExitCodes.CONFLICT, refusal.getMessage() + ", and repeat this command");
         }

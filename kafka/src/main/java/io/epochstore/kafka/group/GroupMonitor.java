@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -187,6 +188,7 @@ public final class GroupMonitor implements AutoCloseable {
                             rows.add(MultiGauge.Row.of(
                                     Tags.of("group", entry.group().getId(), "topic", name), lag));
                         }
+                        addMissingLineages(entry.group(), topic, current, ends);
                         removeObsoleteOffsets(entry.group(), topic, topicOffsets);
                     });
         }
@@ -215,6 +217,23 @@ public final class GroupMonitor implements AutoCloseable {
     private long computeLag(CommittedOffset offset, Topic topic, PartitionEnds.End end) {
         long startOffset = requireNonNull(startOffsets.get(StartPosition.ofEnd(end)));
         return Math.max(0, end.endOffset() - Math.max(startOffset, offset.getResumeOffset(topic, end)));
+    }
+
+    /** An offset without a lineage does not reveal that its partition's segment is replaced, and an idle group commits no other. */
+    private void addMissingLineages(
+            Group group, Topic topic, List<CommittedOffset> offsets, Map<TopicPartition, PartitionEnds.End> ends) {
+        Map<OffsetCommit.Unconfirmed, PartitionEnds.End> confirmedEnds = new LinkedHashMap<>();
+        for (CommittedOffset offset : offsets) {
+            PartitionEnds.End end = ends.get(offset.partition());
+            if (end != null && offset.lineage().isEmpty() && !offset.mayDiverge(topic, end.segment())) {
+                confirmedEnds.put(new OffsetCommit.Unconfirmed(offset, /* isRepeated= */ false), end);
+            }
+        }
+        if (!confirmedEnds.isEmpty()) {
+            groups.getExecutor().execute(() -> {
+                var _ = OffsetCommit.storeLineages(group, confirmedEnds);
+            });
+        }
     }
 
     private void removeObsoleteOffsets(Group group, Topic entry, List<CommittedOffset> offsets) {

@@ -17,12 +17,15 @@ import io.epochstore.protocol.v1.DeleteSegmentResponse;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.GetSegmentInfoRequest;
+import io.epochstore.protocol.v1.ListPinsRequest;
+import io.epochstore.protocol.v1.ListPinsResponse;
 import io.epochstore.protocol.v1.ListRecoverableRequest;
 import io.epochstore.protocol.v1.ListRecoverableResponse;
 import io.epochstore.protocol.v1.ListRulesRequest;
 import io.epochstore.protocol.v1.ListRulesResponse;
 import io.epochstore.protocol.v1.ListSegmentsRequest;
 import io.epochstore.protocol.v1.ListSegmentsResponse;
+import io.epochstore.protocol.v1.PinServiceGrpc;
 import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.ReadRequest;
 import io.epochstore.protocol.v1.ReadResponse;
@@ -88,6 +91,10 @@ public final class ClusterSegments implements NodeSegmentAccess, AutoCloseable {
             ErrorReason.CONTAINER_UNAVAILABLE,
             ErrorReason.OVERLOADED,
             ErrorReason.OUTCOME_UNKNOWN);
+
+    /** The methods that need the node's own identity, since no grant on segments covers them. */
+    private static final Set<MethodDescriptor<?, ?>> CLUSTER_METHODS =
+            Set.of(ProtectionServiceGrpc.getListRulesMethod(), PinServiceGrpc.getListPinsMethod());
 
     private final ClusterMap cluster;
     private final Scheduler scheduler;
@@ -314,6 +321,20 @@ public final class ClusterSegments implements NodeSegmentAccess, AutoCloseable {
     }
 
     @Override
+    public boolean hasRepairPin(String name, Deadline deadline) {
+        ListPinsResponse response = callOwner(
+                name,
+                PinServiceGrpc.getListPinsMethod(),
+                ListPinsRequest.newBuilder()
+                        .setContainerId(cluster.getContainerId(name))
+                        .build(),
+                ListPinsResponse::getError,
+                deadline);
+        checkResult(response.getError());
+        return response.getPinsList().stream().anyMatch(pin -> pin.getHolder().equals("repair"));
+    }
+
+    @Override
     public List<AttributeEntry> scanAttributes(String name, ScanAttributesRequest request, Deadline deadline) {
         ScanAttributesResponse response = callOwner(
                 name,
@@ -412,8 +433,7 @@ public final class ClusterSegments implements NodeSegmentAccess, AutoCloseable {
             ManagedChannel channel = channels.getUnchecked(address);
             CallOptions options = CallOptions.DEFAULT.withDeadline(
                     deadline.minimum(Deadline.after(attemptTimeout.toMillis(), TimeUnit.MILLISECONDS)));
-            ClientInterceptor credentials =
-                    method.equals(ProtectionServiceGrpc.getListRulesMethod()) ? nodeCredentials : segmentCredentials;
+            ClientInterceptor credentials = CLUSTER_METHODS.contains(method) ? nodeCredentials : segmentCredentials;
             var result = new CompletableFuture<R>();
             ClientCalls.asyncUnaryCall(
                     credentials.interceptCall(method, options, channel), request, new ResultObserver<>(result));

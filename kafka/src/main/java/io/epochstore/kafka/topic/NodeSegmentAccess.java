@@ -28,6 +28,9 @@ public interface NodeSegmentAccess extends SegmentAccess {
     /** Throws {@link PolicyViolationException} if a legal hold selects any of the segments. */
     void checkNotHeld(List<String> names, Deadline deadline);
 
+    /** Returns whether the container of the segment {@code name} has had a repair that is not released. */
+    boolean hasRepairPin(String name, Deadline deadline);
+
     /** Returns the name of any partition in the cluster that has had records. */
     Optional<String> findWrittenPartition(Deadline deadline);
 }

@@ -1,16 +1,20 @@
 package io.epochstore.kafka.topic;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstore.core.api.KafkaSegments;
+import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.protocol.v1.RetentionLimits;
 import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import io.grpc.Deadline;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -33,11 +37,20 @@ final class PartitionSegments {
         /** It has added the partitions, so no deleted segment has their names. */
         ADDED_PARTITIONS,
         /** It has changed the limits. A segment that already has the new ones gets a new version too. */
-        CHANGED_RETENTION
+        CHANGED_RETENTION,
+        /** It has written the same limits again. Segments get new versions too, but the limits may predate a repair. */
+        UNCHANGED_RETENTION
     }
 
     /** The state of a partition before the read of its entry. {@code nameVersion} is present if the segment is to be created. */
-    private record Observation(int index, Optional<SegmentDescription> segment, OptionalLong nameVersion) {}
+    private record Observation(int index, Optional<SegmentDescription> segment, OptionalLong nameVersion) {
+        boolean isShortenedBy(Topic entry) {
+            return segment.map(SegmentDescription::getRetention)
+                    .map(limits -> new RetentionPolicy(limits.getMaxAgeMillis(), limits.getMaxSizeBytes()))
+                    .filter(entry.config().toPolicy()::hasShorterLimitThan)
+                    .isPresent();
+        }
+    }
 
     private final NodeSegmentAccess segments;
     private final CatalogEntries entries;
@@ -58,9 +71,13 @@ final class PartitionSegments {
         forEachPage(indexes, page -> reconcilePage(topic, page, change, deadline));
     }
 
-    /** Throws {@link PolicyViolationException} if a partition would refuse its deletion. */
-    void checkDeletable(Topic topic, Deadline deadline) {
+    /**
+     * Throws {@link PolicyViolationException} if a partition would refuse its deletion. Otherwise creates the segments that an interrupted
+     * change has left missing: a recovery cannot distinguish them from segments whose grace period has ended, and would wait for them.
+     */
+    void prepareDeletion(Topic topic, Deadline deadline) {
         List<Integer> indexes = topic.listPartitionIndexes();
+        Set<String> existingNames = new HashSet<>();
         segments.checkNotHeld(indexes.stream().map(topic::getSegmentName).toList(), deadline);
         forEachPage(indexes, page -> {
             for (SegmentDescription segment : findSegments(topic, page, deadline)) {
@@ -69,9 +86,14 @@ final class PartitionSegments {
                             "segment %s is suspended after a repair; run 'epochstore repair resolve' first"
                                     .formatted(segment.getName()));
                 }
+                existingNames.add(segment.getName());
             }
             return true;
         });
+        List<Integer> missingIndexes = indexes.stream()
+                .filter(index -> !existingNames.contains(topic.getSegmentName(index)))
+                .toList();
+        reconcileSegments(topic, missingIndexes, Change.NONE, deadline);
     }
 
     /** Returns false if the entry is no longer {@code deleting}. A segment may then belong to the recovered topic. */
@@ -109,8 +131,14 @@ final class PartitionSegments {
             if (observations.isEmpty()) {
                 return true;
             }
-            List<Boolean> results =
-                    mapAll(observations, observed -> applyEntry(current.get(), observed, change, created, deadline));
+            // A repair may have lost the change that lengthened the limits.
+            boolean keepsLongerLimits = change != Change.CHANGED_RETENTION
+                    && observations.stream().anyMatch(observed -> observed.isShortenedBy(current.get()))
+                    && segments.hasRepairPin(KafkaSegments.CATALOG_NAME, deadline);
+            List<Boolean> results = mapAll(
+                    observations,
+                    observed -> (keepsLongerLimits && observed.isShortenedBy(current.get()))
+                            || applyEntry(current.get(), observed, change, created, deadline));
             remaining = new ArrayList<>();
             for (int position = 0; position < results.size(); position++) {
                 if (!results.get(position)) {
@@ -154,6 +182,7 @@ final class PartitionSegments {
         return observed.segment()
                 .filter(segment -> !segment.getSuspended() && !segment.getImportOpen())
                 .filter(segment -> change == Change.CHANGED_RETENTION
+                        || change == Change.UNCHANGED_RETENTION
                         || !segment.getRetention().equals(retention))
                 .map(segment -> segments.setRetention(segment, retention, deadline))
                 .orElse(true);

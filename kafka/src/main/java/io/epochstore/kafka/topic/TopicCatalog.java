@@ -94,9 +94,9 @@ public final class TopicCatalog {
     /** Changes nothing if a partition is held or suspended. If one becomes so meanwhile, the deleted topic stays {@code DELETING}. */
     public void deleteTopic(String name, Deadline deadline, Runnable checkRequest) {
         Topic original = requireTopic(name, deadline);
-        partitions.checkDeletable(original, deadline);
         Topic topic = original;
         while (original.isContinuedBy(topic)) {
+            partitions.prepareDeletion(topic, deadline);
             checkRequest.run();
             Topic deleting = topic.withState(Topic.State.DELETING);
             topic = entries.replaceEntry(Optional.of(topic), deleting, deadline)
@@ -133,7 +133,13 @@ public final class TopicCatalog {
     public void changeConfig(Topic topic, UnaryOperator<TopicConfig> change, Deadline deadline, Runnable checkRequest) {
         Topic changed =
                 updateTopic(topic, entry -> entry.withConfig(change.apply(entry.config())), deadline, checkRequest);
-        partitions.reconcileSegments(changed, changed.listPartitionIndexes(), Change.CHANGED_RETENTION, deadline);
+        boolean hasSameLimits =
+                changed.config().toPolicy().equals(topic.config().toPolicy());
+        partitions.reconcileSegments(
+                changed,
+                changed.listPartitionIndexes(),
+                hasSameLimits ? Change.UNCHANGED_RETENTION : Change.CHANGED_RETENTION,
+                deadline);
     }
 
     /** Creates the missing segments of the partitions {@code indexes}, and corrects their limits. */

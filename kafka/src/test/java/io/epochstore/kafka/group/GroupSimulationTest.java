@@ -314,6 +314,25 @@ class GroupSimulationTest {
         });
     }
 
+    @Test
+    void monitorAddsTheLineageThatRevealsAReplacedPartition() {
+        runScenario(1, (cluster, environment) -> {
+            Node node = cluster.takeOver();
+            node.commitOffset(GROUP, 1, 40);
+            var reader = new GroupMonitor.ClusterReader(
+                    () -> List.of(node.container()), (_, _) -> Optional.of(TOPIC), new FixedEnds(0, 100));
+            try (var monitor = new GroupMonitor(node.groups(), reader, new SimpleMeterRegistry())) {
+                monitor.start();
+                environment.scheduler().sleep(Duration.ofMinutes(1));
+            }
+
+            CommittedOffset stored = readFirstOffset(cluster.takeOver(), environment);
+            assertThat(stored.getResumeOffset(TOPIC, createEnd(0, 100))).isEqualTo(40);
+            assertThat(stored.getResumeOffset(TOPIC, createEnd(8, 100, new PartitionOrigin(8, 0, 0))))
+                    .isZero();
+        });
+    }
+
     /** The topic keeps its id in a repair, and the clock of the first append after it is far behind. */
     @Test
     void storedLineageLowersAnOffsetAfterARepair() {

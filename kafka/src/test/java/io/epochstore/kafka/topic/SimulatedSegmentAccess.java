@@ -151,6 +151,11 @@ record SimulatedSegmentAccess(SimulatedTopics cluster, Transport transport) impl
     }
 
     @Override
+    public boolean hasRepairPin(String name, Deadline deadline) {
+        return cluster.repairPinnedNames.contains(name);
+    }
+
+    @Override
     public Optional<String> findWrittenPartition(Deadline deadline) {
         return cluster.listPartitions().stream()
                 .filter(segment -> segment.length() > 0 && KafkaSegments.isPartition(segment.name()))

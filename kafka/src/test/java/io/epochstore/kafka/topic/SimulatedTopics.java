@@ -64,6 +64,9 @@ final class SimulatedTopics {
     /** The latest entry of each serial. */
     final Map<Long, Topic> entries = new TreeMap<>();
 
+    /** The segments whose containers count as repaired and not released. */
+    final List<String> repairPinnedNames = new ArrayList<>();
+
     Consumer<Topic> entryListener = _ -> {};
 
     private final Map<Integer, Container> containers = new TreeMap<>();

@@ -214,6 +214,56 @@ class TopicCatalogTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void topicThatIsDeletedDuringItsGrowthCanBeRecovered(boolean deletionBeginsFirst) {
+        runScenario((cluster, node) -> {
+            Topic topic = createTopic(node, NAME, TopicConfig.DEFAULT);
+            Runnable finishDeletion = deletionBeginsFirst
+                    ? new PausedNode(cluster, "updateAttributes", TopicCatalogTest::deleteTopic)::finishRequest
+                    : () -> deleteTopic(node);
+            var _ = new PausedNode(
+                    cluster, "createSegment", other -> other.catalog.addPartitions(topic, 3, NO_DEADLINE, () -> {}));
+            finishDeletion.run();
+
+            for (int index = 0; index < 3; index++) {
+                cluster.copyRecoverable(topic.getSegmentName(index))
+                        .ifPresent(copy -> cluster.importSegment(copy, () -> {}));
+            }
+
+            assertThat(node.recoverTopic(topic)).isInstanceOf(Result.Recovered.class);
+            assertThat(node.catalog.requireTopic(NAME, NO_DEADLINE).partitionCount())
+                    .isEqualTo(3);
+            assertThat(consumeRecords(cluster, topic)).isEqualTo(Map.of(0L, 1L));
+        });
+    }
+
+    @Test
+    void monitorShortensNoLimitUntilTheRepairOfTheCatalogIsReleased() {
+        runScenario((cluster, node) -> {
+            Topic topic = node.catalog.createTopic(NAME, 1, LIMITED, NO_DEADLINE);
+            String name = topic.getSegmentName(0);
+            // The state after the loss of the entry that removed the limit.
+            assertThat(node.segments.setRetention(
+                            node.segments.findSegment(name, NO_DEADLINE).orElseThrow(),
+                            TopicConfig.DEFAULT.toRetention(),
+                            NO_DEADLINE))
+                    .isTrue();
+            cluster.repairPinnedNames.add(KafkaSegments.CATALOG_NAME);
+            for (int id = 0; id < 3; id++) {
+                node.getPartition(topic, 0).produceRecord(id, VALUE);
+            }
+            node.startMonitor();
+
+            cluster.scheduler.sleep(MONITOR_WAIT);
+            assertThat(consumeRecords(cluster, topic)).hasSize(3);
+
+            cluster.repairPinnedNames.clear();
+            cluster.scheduler.sleep(MONITOR_WAIT);
+            assertThat(consumeRecords(cluster, topic)).hasSizeLessThan(3);
+        });
+    }
+
     @Test
     void concurrentCreationsUnderAHoldLeaveOneTopic() {
         runScenario((cluster, _) -> {

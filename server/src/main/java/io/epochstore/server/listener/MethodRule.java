@@ -118,12 +118,13 @@ public record MethodRule(Subject subject, ImmutableSet<Permission> permissions, 
                 .addMethods(
                         rules,
                         AdminServiceGrpc.getReportReplicaLagMethod(),
-                        PinServiceGrpc.getListPinsMethod(),
                         ProtectionServiceGrpc.getListCommitTimesMethod(),
                         ProtectionServiceGrpc.getReadRecoverableMethod(),
                         ProtectionServiceGrpc.getExportAttributesMethod());
-        // A node reads the holds before it deletes a Kafka topic.
-        ofQuery(Subject.CLUSTER, ADMINISTER, COORDINATE).addMethods(rules, ProtectionServiceGrpc.getListRulesMethod());
+        // A node reads the holds before it deletes a Kafka topic, and the pins before it shortens the limits of a
+        // partition.
+        ofQuery(Subject.CLUSTER, ADMINISTER, COORDINATE)
+                .addMethods(rules, ProtectionServiceGrpc.getListRulesMethod(), PinServiceGrpc.getListPinsMethod());
         // A renewal only continues an audited CreatePin.
         ofMutation(Subject.CLUSTER, ADMINISTER, Audit.NONE).addMethods(rules, PinServiceGrpc.getRenewPinMethod());
         ofMutation(Subject.CLUSTER, ADMINISTER, Audit.FULL)
