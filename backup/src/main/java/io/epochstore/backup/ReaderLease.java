@@ -7,8 +7,11 @@ import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +31,10 @@ public final class ReaderLease implements AutoCloseable {
     private final Duration timeout;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private CompletableFuture<Void> renewals = CompletableFuture.completedFuture(null);
-    private boolean isMarkerKept;
+    /** Written by the renewals, and read after they have ended. */
+    private final Set<ReaderMarker> createdMarkers = new HashSet<>();
+
+    private Predicate<ReaderMarker> isDeletedOnClose = _ -> true;
 
     private ReaderLease(Repository repository, Backup backup, long readerId, Duration timeout) {
         this.repository = repository;
@@ -61,16 +67,19 @@ public final class ReaderLease implements AutoCloseable {
 
     /** Makes {@link #close} leave the lease until its timeout, for a command that is to be run again. */
     public void keepUntilTimeout() {
-        isMarkerKept = true;
+        isDeletedOnClose = _ -> false;
+    }
+
+    /** Makes {@link #close} leave the leases of other runs with the same reader id, for a command that has failed without an effect. */
+    public void keepOtherLeases() {
+        isDeletedOnClose = createdMarkers::contains;
     }
 
     @Override
     public void close() {
         closed.complete(null);
         scheduler.awaitCompletion(renewals);
-        if (!isMarkerKept) {
-            warnOnFailure(() -> deleteMarkersBefore(Long.MAX_VALUE));
-        }
+        warnOnFailure(() -> deleteMarkers(isDeletedOnClose));
     }
 
     /** Returns false if the backup has been dropped. */
@@ -94,15 +103,17 @@ public final class ReaderLease implements AutoCloseable {
     /** The previous marker stays until it expires, since a listing could otherwise miss both. */
     private void renewMarker() {
         long nowMillis = repository.getEnvironment().clock().currentTimeMillis();
-        repository.createReaderMarker(new ReaderMarker(backup.backupId(), readerId, nowMillis + timeout.toMillis()));
-        deleteMarkersBefore(nowMillis);
+        var renewed = new ReaderMarker(backup.backupId(), readerId, nowMillis + timeout.toMillis());
+        createdMarkers.add(renewed);
+        repository.createReaderMarker(renewed);
+        deleteMarkers(marker -> marker.expiryTimeMillis() < nowMillis);
     }
 
-    private void deleteMarkersBefore(long expiryTimeMillis) {
+    private void deleteMarkers(Predicate<ReaderMarker> isSelected) {
         repository.deleteObjects(repository.listReaderMarkers().stream()
                 .filter(marker -> marker.backupId() == backup.backupId()
                         && marker.readerId().equals(readerId)
-                        && marker.expiryTimeMillis() < expiryTimeMillis)
+                        && isSelected.test(marker))
                 .map(ReaderMarker::formatPath)
                 .toList());
     }

@@ -826,6 +826,30 @@ class BackupTest {
     }
 
     @Test
+    void failedRunEndsOnlyItsOwnLease() {
+        runScenario(fixture -> {
+            Backup first = fixture.cluster.createBackup();
+            Backup second = fixture.cluster.createBackup();
+            fixture.cluster.createBackup();
+            fixture.site.runCommand(
+                    "restore", host -> ReaderLease.acquire(host.openRepository(), () -> first, 7, Duration.ofHours(1)));
+            fixture.site.sleep(Duration.ofSeconds(1));
+
+            for (Backup backup : List.of(first, second)) {
+                fixture.site.runCommand("restore", host -> {
+                    try (ReaderLease lease =
+                            ReaderLease.acquire(host.openRepository(), () -> backup, 7, Duration.ofHours(1))) {
+                        lease.keepOtherLeases();
+                        return backup;
+                    }
+                });
+            }
+
+            assertThat(fixture.site.pruneUnprotectedBackups()).isEqualTo(Map.of(1L, PruneGuard.Reason.READER));
+        });
+    }
+
+    @Test
     void pruneThatHasNotSeenALeaseSelectsAgain() {
         runScenario(fixture -> {
             Backup first = fixture.cluster.createBackup();

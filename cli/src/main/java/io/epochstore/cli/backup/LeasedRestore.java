@@ -18,7 +18,10 @@ final class LeasedRestore {
 
     private LeasedRestore() {}
 
-    /** The lease outlasts a failure if {@code progress} shows restored bytes. {@code target} identifies the runs of one restore. */
+    /**
+     * The lease outlasts a failure if {@code progress} shows restored bytes. Only a success ends the leases of earlier runs.
+     * {@code target} identifies the runs of one restore.
+     */
     static <T> T runRestore(
             Repository repository,
             Supplier<Backup> selectBackup,
@@ -32,6 +35,8 @@ final class LeasedRestore {
             } catch (RuntimeException failure) {
                 if (progress.getTotals().finishedBytes() > 0) {
                     lease.keepUntilTimeout();
+                } else {
+                    lease.keepOtherLeases();
                 }
                 throw failure;
             }
