@@ -59,6 +59,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns empty buckets into a cluster with the content of a backup. Every container starts a new history. One task uses it;
@@ -199,9 +200,10 @@ public final class ClusterRestore {
                                 ? version.getManifest().damagedKeys().stream().map(key -> new ChunkReference(key, 0))
                                 : version.scanChunks(),
                         objects,
-                        buckets.getRecord()));
+                        buckets.getRecord(),
+                        inPlace));
         promotion.ifPresent(directory -> copySpareChunks(directory.generation(), pending, objects));
-        forEachVersion(pending, version -> copyLostAndFound(version, objects, buckets.getRecord()));
+        forEachVersion(pending, version -> copyLostAndFound(version, objects, buckets.getRecord(), inPlace));
         List<HistoryReport> reports =
                 mapContainers(pending, container -> commitContainer(container, buckets.getRecord(), inPlace));
         markers.markFinished();
@@ -329,7 +331,11 @@ public final class ClusterRestore {
     }
 
     private void copyChunks(
-            Manifest manifest, Stream<ChunkReference> chunks, ObjectStore objects, BucketRecord buckets) {
+            Manifest manifest,
+            Stream<ChunkReference> chunks,
+            ObjectStore objects,
+            BucketRecord buckets,
+            boolean inPlace) {
         Set<ChunkKey> damagedKeys = new HashSet<>(manifest.damagedKeys());
         copier.forEachChunk(chunks, chunk -> {
             ChunkKey key = chunk.key();
@@ -347,12 +353,23 @@ public final class ClusterRestore {
             try {
                 copier.copyChunk(key, repository.openChunks(manifest.generation()), objects);
             } catch (CorruptObjectException failure) {
-                if (!damagedKeys.contains(key)) {
-                    throw failure;
+                if (damagedKeys.contains(key)) {
+                    copier.salvageChunk(key, repository.openDamagedChunks(manifest.generation()), objects);
+                } else {
+                    reportDamage(failure, inPlace);
+                    copier.salvageChunk(key, repository.openChunks(manifest.generation()), objects);
                 }
-                copier.salvageChunk(key, repository.openDamagedChunks(manifest.generation()), objects);
             }
         });
+    }
+
+    /** Throws {@code damage} unless {@code inPlace}: a promotion is already final, and has damaged chunks also where it copies none. */
+    private static void reportDamage(CorruptObjectException damage, boolean inPlace) {
+        if (!inPlace) {
+            throw damage;
+        }
+        LoggerFactory.getLogger(ClusterRestore.class)
+                .warn("The promoted cluster has a damaged chunk; run 'epochstore fsck' on it: {}", damage.getMessage());
     }
 
     /** Nodes do not read spare chunks, so each must be at its key. */
@@ -365,10 +382,17 @@ public final class ClusterRestore {
                                 .anyMatch(version -> version.getManifest().containerId() == key.containerId()
                                         && version.isReferenced(key)))
                         .map(key -> new ChunkReference(key, 0)),
-                chunk -> copier.copyChunk(chunk.key(), repository.openSpareChunks(generation), objects));
+                chunk -> {
+                    try {
+                        copier.copyChunk(chunk.key(), repository.openSpareChunks(generation), objects);
+                    } catch (CorruptObjectException failure) {
+                        reportDamage(failure, /* inPlace= */ true);
+                        copier.salvageChunk(chunk.key(), repository.openSpareChunks(generation), objects);
+                    }
+                });
     }
 
-    private void copyLostAndFound(StoredVersion version, ObjectStore objects, BucketRecord buckets) {
+    private void copyLostAndFound(StoredVersion version, ObjectStore objects, BucketRecord buckets, boolean inPlace) {
         Manifest manifest = version.getManifest();
         Set<ChunkKey> storedKeys = new HashSet<>(manifest.lostAndFoundKeys());
         ChunkDirectory directory = repository.openDamagedChunks(manifest.generation());
@@ -376,8 +400,11 @@ public final class ClusterRestore {
                 version.listLostAndFoundChunks().stream().filter(chunk -> storedKeys.contains(chunk.key())),
                 chunk -> findRestoredKey(chunk.key(), buckets).ifPresent(targetKey -> {
                     if (!copier.copyUnlessAbsent(chunk.key(), directory, objects, targetKey)) {
-                        throw CorruptObjectException.forMissingObject(
-                                directory.formatPath(chunk.key().format()), "a manifest in the repository lists it");
+                        reportDamage(
+                                CorruptObjectException.forMissingObject(
+                                        directory.formatPath(chunk.key().format()),
+                                        "a manifest in the repository lists it"),
+                                inPlace);
                     }
                 }));
     }

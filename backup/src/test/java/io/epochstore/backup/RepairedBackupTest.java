@@ -208,6 +208,33 @@ class RepairedBackupTest {
 
     @ParameterizedTest
     @ValueSource(longs = {0, 1})
+    void promotionThatCopiesACorruptChunkLosesOnlyItsBytes(long seed) {
+        TestSite.runScenario(seed, site -> {
+            TestCluster cluster = TestCluster.format(site, 2, 1);
+            appendChunks(cluster, new RecordedSegment(site, cluster, 0, "damaged"), 2);
+            new RecordedSegment(site, cluster, 1, "corrupt").appendBytes(50_000);
+            cluster.createBackup();
+            List<byte[]> corruptChunks = site.getObjects("repository").entrySet().stream()
+                    .filter(object -> object.getKey().matches(".*/c1/.*/segment/.*"))
+                    .map(Map.Entry::getValue)
+                    .toList();
+            var intact = new RecordedSegment(site, cluster, 1, "intact");
+            intact.appendBytes(100);
+            removeObjects(site, cluster, key -> key.matches("source0/c0/.*/table/.*"));
+            cluster.runRepair(RepairOptions.DEFAULT);
+            Backup backup = cluster.createBackup();
+            assertThat(corruptChunks).isNotEmpty().allSatisfy(chunk -> chunk[7] ^= 1);
+
+            var promoted =
+                    new TestCluster(site, site.runCommand("promote", host -> host.promoteBackup(backup, List.of())));
+
+            assertThat(promoted.runFsck().problems()).isNotEmpty();
+            intact.verifyRestored(promoted, backup);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
     void replicaIsPromotedAfterARepairOfLostRowsInOneContainer(long seed) {
         TestSite.runScenario(seed, site -> {
             TestCluster cluster = TestCluster.format(site, 2, 1);
