@@ -68,8 +68,8 @@ public final class SegmentRestore {
     private record PendingRead(Part part, CompletableFuture<byte[]> bytes) {}
 
     /**
-     * {@code segment} is a row of {@code version}, which is part of {@code backup}. It must not be suspended, since the copy would
-     * present its unproved length and retention policy as certain.
+     * {@code segment} is a row of {@code version}, which is part of {@code backup}. It must not be suspended or have an open import,
+     * since the copy would present its length and retention policy as certain.
      */
     public SegmentRestore(
             Backup backup,
@@ -87,6 +87,11 @@ public final class SegmentRestore {
                                     segment.suspension() == Suspension.APPENDS
                                             ? "length or its metadata"
                                             : "metadata"));
+        }
+        if (segment.isImportOpen()) {
+            throw new BackupFailedException(
+                    "segment '%s' is an unfinished copy in backup %s, because its restore or recovery had not ended. Choose another backup, or add --reopen to restore what is stored"
+                            .formatted(segment.name(), backup.backupId()));
         }
         this.version = version;
         this.segment = segment;

@@ -13,6 +13,7 @@ import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.cli.recovery.KafkaTopicRecovery;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.format.metadata.ImportState;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Suspension;
@@ -49,7 +50,7 @@ final class SegmentRestoreOptions {
     @Option(
             names = "--reopen",
             description =
-                    "Accept a segment that a repair had suspended, although it may lack appends. Its retention policy is omitted.")
+                    "Accept a segment that a repair had suspended, or an unfinished copy, although it may lack appends. Its retention policy is omitted.")
     private boolean reopen;
 
     private record Source(StoredVersion version, SegmentRow segment) {}
@@ -119,6 +120,8 @@ final class SegmentRestoreOptions {
         if (keepAll || segment.isSuspended()) {
             row.replaceRetention(RetentionPolicy.KEEP_ALL);
         }
+        // A new policy would otherwise end the import.
+        row.setImportState(reopen ? ImportState.NONE : segment.importState());
         if (reopen) {
             row.setSuspension(Suspension.NONE);
         }
