@@ -14,6 +14,7 @@ import java.util.UUID;
  * @param removals not empty, and in offset order
  * @param importOpen whether it is a copy that was deleted before its restore or recovery had finished
  * @param copyToken see {@link #isCompleteCopyOf}
+ * @param lengthLimited whether {@link #selectRange} has lowered {@code length}
  */
 public record RecoverableSegment(
         long segmentId,
@@ -24,7 +25,8 @@ public record RecoverableSegment(
         boolean held,
         List<Removal> removals,
         boolean importOpen,
-        long copyToken) {
+        long copyToken,
+        boolean lengthLimited) {
     /**
      * A removed range, or several that followed each other closely, with the bytes that have expired after it.
      *
@@ -56,7 +58,8 @@ public record RecoverableSegment(
                 held,
                 removals,
                 importOpen,
-                copyToken);
+                copyToken,
+                lengthLimited || maxLength < length - offset);
     }
 
     /** Returns whether this segment is a finished recovery of {@code source}, and still has all its bytes. */
@@ -66,12 +69,15 @@ public record RecoverableSegment(
                 && length >= source.length;
     }
 
-    /** The end of the last removal advances with retention, which must not prevent a repeated recovery. */
+    /**
+     * The end of the last removal advances with retention, which must not prevent a repeated recovery. A selected end is part of the id,
+     * since later appends to a copy hide where its recovery ended.
+     */
     UUID computeRecoveryId(boolean removedOnly) {
+        String sourceKey = List.of(segmentId, startOffset, getLastRemoval().startOffset(), removedOnly)
+                .toString();
         return UUID.nameUUIDFromBytes(
-                List.of(segmentId, startOffset, getLastRemoval().startOffset(), removedOnly)
-                        .toString()
-                        .getBytes(StandardCharsets.UTF_8));
+                (lengthLimited ? sourceKey + length : sourceKey).getBytes(StandardCharsets.UTF_8));
     }
 
     /** Returns the end of the removed bytes, within the selected range. */
@@ -96,6 +102,7 @@ public record RecoverableSegment(
                                 removal.getEndTimeMillis()))
                         .toList(),
                 segment.getImportOpen(),
-                segment.getCopyToken());
+                segment.getCopyToken(),
+                /* lengthLimited= */ false);
     }
 }
