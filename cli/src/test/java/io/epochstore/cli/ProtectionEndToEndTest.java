@@ -30,6 +30,7 @@ import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
 import io.epochstore.protocol.Routing;
 import io.epochstore.protocol.v1.ChangeRulesRequest;
+import io.epochstore.protocol.v1.ImportMetadataRequest;
 import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.RuleKey;
 import io.grpc.Grpc;
@@ -237,6 +238,88 @@ class ProtectionEndToEndTest {
             assertThat(client.listSegments("trucks/")).isEmpty();
             assertThat(runCommand(0, "segment", "recover", "--prefix=trucks/", "--id=" + historyId, server))
                     .contains("offsets 0 to 7");
+        }
+    }
+
+    @Test
+    void shortenedCopyThatHasGrownIsNoCompleteRecovery(@TempDir Path directory) throws InterruptedException {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
+            EpochstoreClient client = cluster.client();
+            String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
+            createAndDelete(client, new UUID(1, 2), "history");
+            runCommand(0, "segment", "recover", "trucks/17", "--length=2", server);
+            long copyId = client.getSegmentInfo("trucks/17").join().segmentId();
+            try (SegmentWriter writer = client.openWriter(copyId).join()) {
+                writer.append("other bytes".getBytes(UTF_8)).join();
+            }
+
+            runCommand(0, "segment", "recover", "trucks/17", "--length=2", server);
+            runCommand(ExitCodes.CONFLICT, "segment", "recover", "trucks/17", server);
+            client.deleteSegment(copyId).join();
+            runCommand(ExitCodes.CONFLICT, "segment", "recover", "trucks/17", server);
+        }
+    }
+
+    @Test
+    void unfinishedCopyIsContinuedWithoutStaleAttributesAndRestoredOnlyOnRequest(@TempDir Path directory)
+            throws InterruptedException {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
+            EpochstoreClient client = cluster.client();
+            String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
+            long sourceId = client.createSegment("source").join().segmentId();
+            try (SegmentWriter writer = client.openWriter(sourceId).join()) {
+                writer.append("history".getBytes(UTF_8)).join();
+            }
+            ByteString value = ByteString.copyFromUtf8("value");
+            client.updateAttributes(
+                            sourceId, new AttributeUpdate().put(1, -1, value).put(1, 1, value))
+                    .join();
+            client.truncateSegment(sourceId, 1).join();
+            // What a first run leaves, if the source had further attributes at that time.
+            var firstRun = new SegmentImport(
+                    client,
+                    UUID.nameUUIDFromBytes(
+                            "[%s, 0, 0, false]".formatted(sourceId).getBytes(UTF_8)));
+            long copyId = firstRun.begin("copy", 0).join().segmentId();
+            try (SegmentWriter writer =
+                    client.openWriter(copyId, firstRun.importId()).join()) {
+                writer.append("hist".getBytes(UTF_8)).join();
+            }
+            ImportMetadataRequest.Builder request =
+                    ImportMetadataRequest.newBuilder().setSegmentId(copyId);
+            for (int index = -2; index <= 2; index++) {
+                request.addAttributesBuilder()
+                        .setNamespaceId(1)
+                        .setIndex(index)
+                        .setValue(value)
+                        .setExpiryOffset(Long.MAX_VALUE);
+            }
+            firstRun.importMetadata(request).join();
+            StoreUri root = StoreUri.parse(cluster.processes().getStoreUri());
+            String repository = "--repository=" + root.appendPrefix("backups/");
+            runCommand(0, "backup", "create", repository, "--store=" + root, server);
+
+            runCommand(0, "segment", "recover", "source", "--as=copy", server);
+
+            for (int index = -2; index <= 2; index++) {
+                assertThat(client.getAttribute(copyId, 1, index).join())
+                        .isEqualTo(client.getAttribute(sourceId, 1, index).join());
+            }
+            for (String option : List.of("--json", "--keep-all")) {
+                runCommand(
+                        ExitCodes.CONFLICT, "restore", repository, "--segment=copy", "--as=restored", option, server);
+            }
+            assertThat(runCommand(0, "restore", repository, "--segment=copy", "--as=restored", "--reopen", server))
+                    .contains("offsets 0 to 4");
+
+            for (long segmentId : List.of(sourceId, copyId)) {
+                runCommand(0, "segment", "recover", "source", "--as=copy", server);
+                try (SegmentWriter writer = client.openWriter(segmentId).join()) {
+                    writer.append((segmentId == copyId ? "a" : "b").getBytes(UTF_8))
+                            .join();
+                }
+            }
+            runCommand(ExitCodes.CONFLICT, "segment", "recover", "source", "--as=copy", server);
         }
     }
 

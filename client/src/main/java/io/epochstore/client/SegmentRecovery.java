@@ -3,6 +3,9 @@ package io.epochstore.client;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.protobuf.ByteString;
 import io.epochstore.client.call.Errors;
 import io.epochstore.client.call.UnaryMethod;
@@ -14,18 +17,22 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ExportAttributesRequest;
 import io.epochstore.protocol.v1.ExportAttributesResponse;
 import io.epochstore.protocol.v1.ImportMetadataRequest;
+import io.epochstore.protocol.v1.ImportMetadataRequest.ImportedAttribute;
 import io.epochstore.protocol.v1.ListCommitTimesRequest;
 import io.epochstore.protocol.v1.ListCommitTimesResponse;
 import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.ReadRecoverableRequest;
 import io.epochstore.protocol.v1.ReadRecoverableResponse;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a recoverable segment into a new one, with its offsets, commit times, attributes and writers. The bytes are appended, since a chunk's
@@ -39,6 +46,12 @@ final class SegmentRecovery {
     private static final int MAX_BOUNDARIES_PER_READ = 64;
 
     private static final int MAX_PENDING_READS = 16;
+    private static final int MAX_COMPARED_BYTES = 16 << 10;
+    private static final int MAX_DELETIONS_PER_REQUEST = 1024;
+
+    private static final Comparator<ImportedAttribute> EXPORT_ORDER = Comparator.comparing(
+                    ImportedAttribute::getNamespaceId, Long::compareUnsigned)
+            .thenComparing(ImportedAttribute::getIndex, Comparator.reverseOrder());
 
     private static final UnaryMethod<ListCommitTimesRequest, ListCommitTimesResponse> LIST_TIMES =
             UnaryMethod.ofQuery(ProtectionServiceGrpc.getListCommitTimesMethod(), ListCommitTimesResponse::getError);
@@ -79,6 +92,9 @@ final class SegmentRecovery {
             if (copiedOffset > source.startOffset() && writer.getLastSequenceAtOpen() == 0) {
                 throw newConflict(name, "another writer has appended to it");
             }
+            if (copiedOffset > source.startOffset()) {
+                deleteStaleAttributes(segmentId);
+            }
             for (long offset = source.startOffset(); offset < endOffset; ) {
                 offset = copyPage(offset, writer, onBytesCopied);
             }
@@ -100,7 +116,27 @@ final class SegmentRecovery {
                     copy.name(),
                     "the source has lost further bytes since, or the copy was truncated or got a retention policy too early");
         }
+        if (!hasSameLastBytes(copy)) {
+            throw newConflict(copy.name(), "its recovery ended earlier, and other bytes were appended to it");
+        }
         return copy;
+    }
+
+    /** Compares the end of the range that both segments have, since the copy does not record where its own appends begin. */
+    private boolean hasSameLastBytes(SegmentInfo copy) {
+        long commonEndOffset = Math.min(copy.length(), endOffset);
+        int length = (int) Math.min(commonEndOffset - source.startOffset(), MAX_COMPARED_BYTES);
+        if (length == 0) {
+            return true;
+        }
+        ReadRecoverableRequest read = ReadRecoverableRequest.newBuilder()
+                .setSegmentId(source.segmentId())
+                .setOffset(commonEndOffset - length)
+                .setLength(length)
+                .build();
+        return calls.awaitResult(calls.sendRequest(containerId, READ, read))
+                .getData()
+                .equals(calls.awaitResult(client.read(copy.segmentId(), read.getOffset(), length)));
     }
 
     private static RequestRefusedException newConflict(String name, String cause) {
@@ -172,6 +208,44 @@ final class SegmentRecovery {
             buffered = buffered.substring(length);
             copiedOffset += length;
         }
+    }
+
+    /** Deletes the attributes that an earlier run has copied, and that the source no longer has. */
+    private void deleteStaleAttributes(long segmentId) {
+        PeekingIterator<ImportedAttribute> current =
+                Iterators.peekingIterator(scanAttributes(source.segmentId(), endOffset));
+        Iterator<ImportedAttribute> stale = Iterators.filter(scanAttributes(segmentId, copiedOffset), copied -> {
+            while (current.hasNext() && EXPORT_ORDER.compare(current.peek(), copied) < 0) {
+                current.next();
+            }
+            return !current.hasNext() || EXPORT_ORDER.compare(current.peek(), copied) != 0;
+        });
+        Iterators.partition(
+                        Iterators.transform(
+                                stale,
+                                attribute -> attribute.toBuilder().clearValue().build()),
+                        MAX_DELETIONS_PER_REQUEST)
+                .forEachRemaining(batch -> importMetadata(ImportMetadataRequest.newBuilder()
+                        .setSegmentId(segmentId)
+                        .addAllDeletedAttributes(batch)));
+    }
+
+    /** Requests each page when the iterator reaches it. */
+    private Iterator<ImportedAttribute> scanAttributes(long segmentId, long length) {
+        ExportAttributesRequest.Builder request =
+                ExportAttributesRequest.newBuilder().setSegmentId(segmentId).setEndOffset(length);
+        return Iterators.concat(new AbstractIterator<Iterator<ImportedAttribute>>() {
+            @Override
+            protected @Nullable Iterator<ImportedAttribute> computeNext() {
+                ExportAttributesResponse page = calls.awaitResult(calls.sendRequest(
+                        Routing.getContainerOfSegment(segmentId), EXPORT_ATTRIBUTES, request.build()));
+                if (page.getAttributesCount() == 0) {
+                    return endOfData();
+                }
+                request.setPrevious(page.getAttributes(page.getAttributesCount() - 1));
+                return page.getAttributesList().iterator();
+            }
+        });
     }
 
     private void copyAttributesAndWriters(long segmentId) {

@@ -20,10 +20,15 @@ public interface SegmentImports {
      * @param commitTimes at most {@link #MAX_COMMIT_TIME_COUNT}, in ascending order. They describe the appended bytes from
      *     {@code startOffset} on, and can only lower their times
      * @param writers at most {@link #MAX_WRITER_COUNT}, with {@link Limits#MAX_UNACKNOWLEDGED_APPENDS} recent appends in all. They follow
-     *     their appends, and change no writer that exists
+     *     their appends. They replace the writers that an exclusive import has set, and no others
+     * @param deletedKeys deleted before {@code attributes} are set, and counted towards their limit
      */
     record Metadata(
-            List<Attribute> attributes, long startOffset, List<CommitTime> commitTimes, List<WriterProgress> writers) {
+            List<Attribute> attributes,
+            long startOffset,
+            List<CommitTime> commitTimes,
+            List<WriterProgress> writers,
+            List<AttributeKey> deletedKeys) {
         public static final Metadata NONE = new Metadata(List.of(), 0, List.of());
         public static final int MAX_ATTRIBUTE_COUNT = 1024;
         public static final int MAX_ATTRIBUTE_BYTES = 32 << 10;
@@ -31,11 +36,11 @@ public interface SegmentImports {
         public static final int MAX_WRITER_COUNT = 256;
 
         public Metadata(List<Attribute> attributes, long startOffset, List<CommitTime> commitTimes) {
-            this(attributes, startOffset, commitTimes, List.of());
+            this(attributes, startOffset, commitTimes, List.of(), List.of());
         }
 
         public static Metadata ofWriters(List<WriterProgress> writers) {
-            return new Metadata(List.of(), 0, List.of(), writers);
+            return new Metadata(List.of(), 0, List.of(), writers, List.of());
         }
     }
 

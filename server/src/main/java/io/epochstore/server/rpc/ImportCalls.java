@@ -62,6 +62,9 @@ record ImportCalls(RequestRouter router, CallContext call) {
                         .toList(),
                 request.getWritersList().stream()
                         .map(RemovalMessages::toProgress)
+                        .toList(),
+                request.getDeletedAttributesList().stream()
+                        .map(attribute -> new AttributeKey(attribute.getNamespaceId(), attribute.getIndex()))
                         .toList());
     }
 }

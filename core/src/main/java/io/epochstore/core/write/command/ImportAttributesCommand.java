@@ -8,6 +8,7 @@ import io.epochstore.core.api.SegmentImports;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterProgress;
 import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.metadata.ImportState;
 import io.epochstore.core.state.segment.EventTimeIndex;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
@@ -40,8 +41,9 @@ public final class ImportAttributesCommand extends Command<Long> {
             EventTimeIndex.checkImportedAttribute(attribute);
             valueBytes += attribute.value().getSizeBytes();
         }
-        Rejections.checkAtMost(
-                "attribute count", metadata.attributes().size(), SegmentImports.Metadata.MAX_ATTRIBUTE_COUNT);
+        int attributeCount =
+                metadata.attributes().size() + metadata.deletedKeys().size();
+        Rejections.checkAtMost("attribute count", attributeCount, SegmentImports.Metadata.MAX_ATTRIBUTE_COUNT);
         Rejections.checkAtMost("size of all attribute values", valueBytes, SegmentImports.Metadata.MAX_ATTRIBUTE_BYTES);
         Rejections.checkAtMost(
                 "commit time count", metadata.commitTimes().size(), SegmentImports.Metadata.MAX_COMMIT_TIME_COUNT);
@@ -53,8 +55,7 @@ public final class ImportAttributesCommand extends Command<Long> {
             }
             previous = time;
         }
-        return validateWriters()
-                + Charges.computeForAttributes(metadata.attributes().size(), valueBytes);
+        return validateWriters() + Charges.computeForAttributes(attributeCount, valueBytes);
     }
 
     /** Returns the charge of the call and its writers. */
@@ -125,7 +126,20 @@ public final class ImportAttributesCommand extends Command<Long> {
                         segment, writer.getEndOffset(writer.recentOffsets().length() - 1));
             }
         }
-        machine.importWriters(segmentId, metadata.writers(), serial);
+        // An exclusive import has no open writer but its holder's.
+        boolean isExclusive = segment.getImportState() == ImportState.EXCLUSIVE;
+        machine.importWriters(
+                segmentId,
+                metadata.writers(),
+                writerId -> isExclusive && writerId.getLeastSignificantBits() != creationToken,
+                serial);
+        machine.getAttributes()
+                .applyOperations(
+                        metadata.deletedKeys().stream()
+                                .<LogOperation.AttributeOperation>map(
+                                        key -> new LogOperation.DeleteAttributes(segmentId, key.toRange()))
+                                .toList(),
+                        serial);
         machine.getAttributes()
                 .applyOperations(
                         metadata.attributes().stream()

@@ -22,6 +22,8 @@ import io.epochstore.core.write.commit.GroupCommit;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -197,13 +199,15 @@ final class StateMachine {
         return writers.describeWriter(writer);
     }
 
-    /** Creates those of the pinned writers that do not exist. Throws only before any change. */
-    void importWriters(long segmentId, List<WriterProgress> imports, long commandSerial) {
-        List<WriterProgress> absent = imports.stream()
+    /** Creates those of the pinned writers that do not exist, and replaces those that {@code isReplaceable} accepts. Throws only before any change. */
+    void importWriters(
+            long segmentId, List<WriterProgress> imports, Predicate<UUID> isReplaceable, long commandSerial) {
+        List<WriterProgress> accepted = imports.stream()
                 .filter(progress ->
-                        !writers.exists(writers.findOrInsertRow(new WriterKey(segmentId, progress.writerId()))))
+                        !writers.exists(writers.findOrInsertRow(new WriterKey(segmentId, progress.writerId())))
+                                || isReplaceable.test(progress.writerId()))
                 .toList();
-        for (WriterProgress progress : absent) {
+        for (WriterProgress progress : accepted) {
             var imported = new LogOperation.ImportWriter(segmentId, nextSerial++, progress);
             writers.put(imported.getWriterKey(), WriterState.ofImport(imported), commandSerial);
             log.addOperation(imported);

@@ -21,6 +21,7 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -28,6 +29,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentImportTest {
@@ -270,6 +272,39 @@ class SegmentImportTest {
             cluster.await(container.checkpointNow());
             assertThat(cluster.append(container, resumed.newAppend(1, "te"))).isZero();
             assertThat(cluster.readAll(container, resumed)).isEqualTo("textmore");
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void continuedImportReplacesTheWritersOfItsFirstRun(boolean checkpointsFirstRun, boolean checkpointsSecondRun) {
+        runScenario(UndoTest.CONFIG, cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer original = cluster.createSegment(first, "original");
+            Writer copy = beginCopy(cluster, first);
+            List<Metadata> exports = new ArrayList<>();
+            for (int run = 1; run <= 2; run++) {
+                cluster.append(first, original.newAppend(run, "ab"));
+                cluster.await(first.checkpointNow());
+                exports.add(Metadata.ofWriters(cluster.await(
+                        first.getRemovals().exportWriters(original.segmentId(), 2L * run, Optional.empty()))));
+            }
+            for (int run = 1; run <= 2; run++) {
+                cluster.append(first, copy.newAppend(run, "ab"));
+                cluster.await(first.getImports().importMetadata(copy.segmentId(), TOKEN, exports.get(run - 1)));
+                if (run == 1 ? checkpointsFirstRun : checkpointsSecondRun) {
+                    cluster.await(first.checkpointNow());
+                }
+            }
+            finishCopy(cluster, first, copy, List.of(), RetentionPolicy.KEEP_ALL);
+
+            Container container = cluster.openContainer("b");
+            Writer resumed = cluster.openWriter(container, copy.segmentId(), original.writerId());
+            assertThat(cluster.append(container, resumed.newAppend(2, "ab"))).isEqualTo(2);
+            assertThat(cluster.append(container, resumed.newAppend(3, "more"))).isEqualTo(4);
+            cluster.await(container.checkpointNow());
+            assertThat(cluster.append(container, resumed.newAppend(1, "ab"))).isZero();
             assertThat(cluster.runFsck().problems()).isEmpty();
         });
     }
