@@ -129,6 +129,8 @@ final class SegmentRecovery {
         if (length == 0) {
             return true;
         }
+        // ReadRecoverable returns only bytes that a listing has checkpointed.
+        listCommitTimes(commonEndOffset - length);
         ReadRecoverableRequest read = ReadRecoverableRequest.newBuilder()
                 .setSegmentId(source.segmentId())
                 .setOffset(commonEndOffset - length)
@@ -146,14 +148,8 @@ final class SegmentRecovery {
 
     /** Copies the appends from {@code offset} on that one listing describes, unless they are copied, and returns their end. */
     private long copyPage(long offset, SegmentWriter writer, LongConsumer onBytesCopied) {
-        ListCommitTimesRequest request = ListCommitTimesRequest.newBuilder()
-                .setSegmentId(source.segmentId())
-                .setOffset(offset)
-                .build();
         NavigableMap<Long, ImportMetadataRequest.CommitTime> boundaries = new TreeMap<>();
-        for (ImportMetadataRequest.CommitTime time : calls.awaitResult(
-                        calls.sendRequest(containerId, LIST_TIMES, request))
-                .getCommitTimesList()) {
+        for (ImportMetadataRequest.CommitTime time : listCommitTimes(offset)) {
             long boundary = Math.min(time.getEndOffset(), endOffset);
             boundaries.putIfAbsent(
                     boundary, time.toBuilder().setEndOffset(boundary).build());
@@ -174,6 +170,15 @@ final class SegmentRecovery {
                 .setStartOffset(offset)
                 .addAllCommitTimes(boundaries.values()));
         return boundaries.lastKey();
+    }
+
+    private List<ImportMetadataRequest.CommitTime> listCommitTimes(long offset) {
+        ListCommitTimesRequest request = ListCommitTimesRequest.newBuilder()
+                .setSegmentId(source.segmentId())
+                .setOffset(offset)
+                .build();
+        return calls.awaitResult(calls.sendRequest(containerId, LIST_TIMES, request))
+                .getCommitTimesList();
     }
 
     private List<ReadRecoverableRequest> planReads(NavigableSet<Long> boundaries) {
