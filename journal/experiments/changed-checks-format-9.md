@@ -34,3 +34,34 @@ Both were judged by reading, and the verdicts agree with the [earlier review](ch
 - **`ListenerMemoryTest.largeGrpcAppendsWaitForMemory`: accepted as a test of the eviction rules, but weaker in one respect.** Its assertions are the same. Its clock advances only with the bytes sent, so it cannot show that a paused or busy node evicts healthy uploads, which is why it failed.
   That defect is a listed known issue, and has no test. 02271885 fixes it for Kafka connections only, with `StallMonitor`.
 - **`KafkaFailoverTest`: accepted.** The faults, the assertions and the timeout are the same, and an exit of the consumer now fails the test at once. It no longer covers a consumer that starts during a fault, where `kcat` gives up by itself after 5 s. The `kcat` producer has no such wait of its own.
+
+## Three tests that 8af81067 changed
+
+A model reviewer, which wrote none of the change, ran each old and new test on bdc27ada, and the old ones on the parent of 8af81067. It accepts all three changes.
+
+| Test | Old test on the parent | Old test on bdc27ada | New test on bdc27ada |
+|---|---|---|---|
+| `PrefixTest.scansAreLimitedAndSharedBetweenTenants` | Fails 14 of 300 seeds | Fails 17 | Fails none |
+| `DamagedObjectTest.requestsDirectlyAfterARestoreSucceed` | Fails 17 of 300 seeds | Fails 18 | Fails none |
+| `FailoverScenarioTest.repeatedCrashesOfAllNodesDelayACallByOneStartAfterTheLast` | Four crashes take 31.7 s, five 38.5 s | Four take 29.6 s | Five take 36.4 s |
+
+- **`PrefixTest`: the old test was wrong, and the new one is as strict.** It took the order in which scans charge their state for the order of their permits, which the scheduler decides when scans take no
+  simulated time. The assertions are unchanged. A mutant that gives all tenants one queue of permits fails the new test on all 300 seeds, and the old one on 294.
+- **`DamagedObjectTest`: the old test was wrong, and the new one is as strict.** The takeover first fails after 10 to 12 s, so the restore could fall within the 90 s in which a mutation gets a retryable error
+  ([documented](../../docs/api.md)). Every failure was that `UNAVAILABLE` of the append, and no query failed. The assertions are unchanged, and the new test also needs the state `DAMAGED`.
+  Its wait for that state has no timeout of its own, and should get one.
+- **`FailoverScenarioTest`: the old test was fragile rather than wrong, and the new one is as strict.** It expected a failure with a margin of 1.7 s, and reported a fix when four crashes became 2.1 s faster.
+  The bug remains: five crashes exceed the bound of 30 s, and a single crash takes as long as before (10.7 s against 10.8 s). The assertion that delays do not add up still uses four crashes.
+  The reviewer did not trace the 2.1 s to the schedule. Five crashes span 28 s before the last restart, so a faster start is unlikely ever to make the expected failure pass; it now only records the limit.
+
+## Other changed tests
+
+Each was judged by reading, by a model that did not write the change.
+
+| Test | Verdict |
+|---|---|
+| `ContainerSimulationTest.seedReplaysExactly` | Equal. Seed 1 came to have no response, so it compares seeds from 1 on until five have had one. Why that seed has none was not traced; it passes every invariant |
+| `ConnectionLimitTest` | Equal. It relied on the timer that gave a silent connection to gRPC, and now sends the preface |
+| `BackupEndToEndTest`, `KafkaRestoreTest`, `BackupTest`, `BackupSimulation` | Equal or stricter. They permit the takeover of a repository, which is now refused by default |
+| `BulkCommandEndToEndTest` | Changed with the behavior: a repeated export of identical files succeeds, and different ones still fail |
+| `KafkaNodeTest`'s native append | It was looser, since the errors on the wire went unchecked. `KafkaDamageTest` checks them again |
