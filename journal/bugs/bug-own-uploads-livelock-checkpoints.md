@@ -21,4 +21,13 @@ An epoch leaves a slow bucket only once its inherited log is checkpointed, so ev
 
 **Cost.** A bucket that is really slow is recognized later, by the time that its peers need for its queue. Until another bucket has completed a large upload, one in flight defers the verdict. The process's own downloads are not accounted for.
 
+These are three alternating runs of `slow-bucket` on 32 otherwise idle cores. All were valid and had no violation. The runs vary more than the builds differ, and **both builds miss the maximum of 6,000 ms, and have failovers in one run**.
+
+| Build | Steady p99, ms | p99, ms | Maximum, ms | Failovers |
+|---|---|---|---|---|
+| 1519fd35 | 332, 325, 372 | 3,174, 3,219, 3,936 | 6,955, 6,554, 17,351 | 0, 0, 2 |
+| 742545a4 | 329, 342, 329 | 3,713, 5,206, 366 | 6,283, 13,009, 3,834 | 0, 3, 0 |
+
+On a loaded machine, a model reviewer saw the verdict within 2 to 3 s, but a later recovery than before the fix in four of five pairs of runs.
+
 **Tests.** `MonitoredBucketsTest.ownPackMakesNoBucketWorseThanItsEqualPeers`, and `bucketThatReceivesAPackIsLeftIfItsPeersAcceptPacksFaster` for the opposite case.
