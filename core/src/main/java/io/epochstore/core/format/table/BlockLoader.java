@@ -1,6 +1,5 @@
 package io.epochstore.core.format.table;
 
-import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Envelope;
@@ -29,6 +28,7 @@ final class BlockLoader {
     private final Scheduler scheduler;
     private final BlockCache cache;
     private final long smallChunkBytes;
+    private final LongScanQueue longScans;
     private final SingleFlight<TableKey, BlockIndex> indexLoads;
     private final SingleFlight<BlockCache.BlockId, List<Block>> blockLoads;
 
@@ -50,6 +50,7 @@ final class BlockLoader {
         this.scheduler = scheduler;
         this.cache = cache;
         smallChunkBytes = (long) SMALL_CHUNK_BLOCKS * settings.blockSizeBytes();
+        longScans = new LongScanQueue(cache.getLongScanPermits(), scheduler);
         indexLoads = new SingleFlight<>(scheduler, "table-index-load");
         blockLoads = new SingleFlight<>(scheduler, "table-block-load");
     }
@@ -108,8 +109,8 @@ final class BlockLoader {
                 .thenApply(blocks -> new Window(index, firstNumber, blocks));
     }
 
-    MemoryBudget getLongScanPermits() {
-        return cache.getLongScanPermits();
+    LongScanQueue getLongScans() {
+        return longScans;
     }
 
     CompletableFuture<BlockIndex> loadIndex(TableChunkDescriptor chunk) {

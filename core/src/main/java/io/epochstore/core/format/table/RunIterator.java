@@ -9,6 +9,7 @@ import io.epochstore.runtime.Scheduler;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class RunIterator extends AbstractIterator<Row> {
     private final KeyBound end;
     private final int maxReadAheadBlocks;
     private CompletableFuture<Integer> firstChunkSearch = FIRST_CHUNK;
+    private BooleanSupplier mayReadAhead = () -> true;
     private CacheMode cacheMode;
     private int blockCount;
     private int chunkIndex;
@@ -75,6 +77,11 @@ final class RunIterator extends AbstractIterator<Row> {
         }
     }
 
+    /** Makes each further GET read one block while {@code condition} is false. */
+    void setReadAheadCondition(BooleanSupplier condition) {
+        mayReadAhead = condition;
+    }
+
     /** Returns the completion of the load that the iterator has started, which does not retain the loaded blocks. */
     Optional<CompletableFuture<Void>> findPendingLoad() {
         return Optional.ofNullable(nextChunkLoad).map(load -> load.thenRun(() -> {}));
@@ -106,7 +113,7 @@ final class RunIterator extends AbstractIterator<Row> {
             int firstNumber = window.getEndNumber();
             BlockIndex index = window.index();
             int remainingBlocks = index.findBlock(end) + 1 - firstNumber;
-            int readAheadBlocks = Math.min(nextReadAheadBlocks, maxReadAheadBlocks);
+            int readAheadBlocks = mayReadAhead.getAsBoolean() ? Math.min(nextReadAheadBlocks, maxReadAheadBlocks) : 1;
             nextReadAheadBlocks = readAheadBlocks * READ_AHEAD_GROWTH;
             if (remainingBlocks <= readAheadBlocks) {
                 prefetchNextChunk();

@@ -7,7 +7,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.table.BlockLoader.CacheMode;
-import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -39,11 +39,12 @@ public final class TableView {
     private final List<SortedRun> runs;
     private final WriteBatch batch;
     private final int readAheadBlocks;
+    private final BooleanSupplier mayReadAhead;
     /** Receives each row and tombstone that a scan reads from a run, or is null. */
     private final @Nullable Consumer<Row> scanListener;
 
     TableView(BlockLoader loader, Scheduler scheduler, List<SortedRun> runs, WriteBatch batch, int readAheadBlocks) {
-        this(loader, scheduler, runs, batch, readAheadBlocks, null);
+        this(loader, scheduler, runs, batch, readAheadBlocks, () -> true, null);
     }
 
     private TableView(
@@ -52,7 +53,9 @@ public final class TableView {
             List<SortedRun> runs,
             WriteBatch batch,
             int readAheadBlocks,
+            BooleanSupplier mayReadAhead,
             @Nullable Consumer<Row> scanListener) {
+        this.mayReadAhead = mayReadAhead;
         this.scanListener = scanListener;
         this.loader = loader;
         this.scheduler = scheduler;
@@ -72,27 +75,26 @@ public final class TableView {
         return new TableView(loader, scheduler, runs, batch, blockCount);
     }
 
+    /** Returns a view whose scans read one block with each GET while {@code condition} is false. */
+    public TableView withReadAheadCondition(BooleanSupplier condition) {
+        return new TableView(loader, scheduler, runs, batch, readAheadBlocks, condition, scanListener);
+    }
+
     /**
      * Returns the result of {@code query}, which must have no effect, and whose caller has charged memory for scans of {@code
      * expectedBytes}. A scan's read-ahead grows with the rows that it crosses, deleted ones too. A query that crosses more therefore
-     * drops its blocks, and starts again when the node has memory for it.
+     * drops its blocks, and starts again in the {@link LongScanQueue} of its container.
      */
     public <T> T runBoundedQuery(long expectedBytes, Function<TableView, T> query) {
         var freeBytes = new AtomicLong(expectedBytes + UNCHARGED_SCAN_BYTES);
         try {
-            return query.apply(new TableView(loader, scheduler, runs, batch, readAheadBlocks, row -> {
+            return query.apply(new TableView(loader, scheduler, runs, batch, readAheadBlocks, mayReadAhead, row -> {
                 if (freeBytes.addAndGet(-row.getSizeBytes()) < 0) {
                     throw new LongScanException();
                 }
             }));
         } catch (LongScanException _) {
-            String tenant = RequestTag.getCurrent().tenant();
-            loader.getLongScanPermits().acquireBlocking(tenant, 1, scheduler);
-            try {
-                return query.apply(this);
-            } finally {
-                loader.getLongScanPermits().release(tenant, 1);
-            }
+            return loader.getLongScans().runScan(condition -> query.apply(withReadAheadCondition(condition)));
         }
     }
 
@@ -162,7 +164,10 @@ public final class TableView {
     }
 
     private RunIterator openRun(SortedRun run, KeyBound start, KeyBound end) {
-        return new RunIterator(loader, scheduler, run, start, end, CacheMode.FILL, runs.size(), readAheadBlocks);
+        var iterator =
+                new RunIterator(loader, scheduler, run, start, end, CacheMode.FILL, runs.size(), readAheadBlocks);
+        iterator.setReadAheadCondition(mayReadAhead);
+        return iterator;
     }
 
     private Iterator<Row> addScanListener(Iterator<Row> rows) {

@@ -18,6 +18,7 @@ import io.epochstore.core.api.RangeRead;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.format.metadata.Lineage;
+import io.epochstore.core.format.table.LongScanQueue;
 import io.epochstore.core.read.range.SegmentReader;
 import io.epochstore.core.read.range.SegmentReaders;
 import io.epochstore.core.state.epoch.EpochContext;
@@ -183,7 +184,7 @@ public final class SegmentQueries {
         Rejections.checkAccess(name, scope);
         Function<Snapshot, AttributeScan> scan = planScan(snapshot -> requireSegment(snapshot, name), range, limit);
         try {
-            return state.read(scan);
+            return readLatest(scan);
         } catch (ContainerException _) {
             return readLinearizably(scan);
         }
@@ -252,6 +253,10 @@ public final class SegmentQueries {
                         .withFork(state.read(snapshot -> lineage.findLatestFork(info.segmentId(), snapshot.tables())));
     }
 
+    private <T> T readLatest(Function<Snapshot, T> query) {
+        return LongScanQueue.runRestartable(() -> state.read(query));
+    }
+
     <T> T readLinearizably(Function<Snapshot, T> query) {
         return readLinearizably(query, _ -> {});
     }
@@ -260,7 +265,7 @@ public final class SegmentQueries {
         CompletableFuture<Void> confirmation = confirmer.confirmRead();
         T result;
         try {
-            result = state.read(query);
+            result = readLatest(query);
         } catch (ContainerException rejection) {
             context.getScheduler().await(confirmation);
             throw rejection;
