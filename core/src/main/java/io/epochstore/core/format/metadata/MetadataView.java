@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -325,6 +326,15 @@ public sealed class MetadataView permits MetadataBatch {
                                 .collect(Collectors.toMap(
                                         row -> codec.decodeKeyField(row.getKey(), 0),
                                         row -> codec.decodeValue(row, RuleCodec::readRule))));
+    }
+
+    /** Reads the blocks of {@link #loadRules} one at a time, until {@code isCancelled}, and retains none. */
+    public void probeRules(BooleanSupplier isCancelled) {
+        if (getCounter(Counter.RULES_VERSION) != 0) {
+            var _ = new MetadataView(codec, rows.withReadAheadCondition(() -> false))
+                    .scanTable(Table.RULES)
+                    .anyMatch(_ -> isCancelled.getAsBoolean());
+        }
     }
 
     public Stream<KnownDamageRow> scanKnownDamage() {

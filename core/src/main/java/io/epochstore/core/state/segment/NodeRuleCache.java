@@ -12,8 +12,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Holds the decoded rules of a node's containers, and evicts the least recently used set. Thread-safe.
@@ -31,6 +33,9 @@ public final class NodeRuleCache {
 
     private final long capacityBytes;
     private final MemoryBudget loadBudget;
+    /** Permits one load beyond {@link #loadBudget}, of a container whose blocks a probe has just read. */
+    private final MemoryBudget reservePermit = MemoryBudget.createStandalone(1);
+
     private final AtomicLong nextEpochSerial = new AtomicLong();
 
     @GuardedBy("this")
@@ -41,7 +46,7 @@ public final class NodeRuleCache {
 
     private final AtomicLong cachedBytes = new AtomicLong();
 
-    /** The cached sets take at most {@code capacityBytes}, and those that are loading at most as much again. */
+    /** The cached sets take at most {@code capacityBytes}, and those that are loading at most as much again, plus one set. */
     public NodeRuleCache(long capacityBytes) {
         this.capacityBytes = capacityBytes;
         loadBudget = MemoryBudget.createStandalone(Math.max(1, capacityBytes));
@@ -96,6 +101,7 @@ public final class NodeRuleCache {
     public final class EpochRules {
         private final long serial;
         private final Scheduler scheduler;
+        private final MemoryBudget probePermit = MemoryBudget.createStandalone(1);
 
         private EpochRules(long serial, Scheduler scheduler) {
             this.serial = serial;
@@ -120,6 +126,9 @@ public final class NodeRuleCache {
         /**
          * Returns the result of {@code query} for the rules of {@code snapshot}. Blocks, also until there is memory to load them.
          * Other loads wait while {@code query} runs, so it must not wait for the store.
+         *
+         * <p>Loads of unavailable tables can hold the whole budget. A load that waits for it therefore probes its own blocks
+         * meanwhile, and may use the reserve once it has read them all.
          */
         public <T> T readRules(Snapshot snapshot, Function<RuleSet, T> query) {
             long version = snapshot.loadRulesVersion();
@@ -129,11 +138,44 @@ public final class NodeRuleCache {
             }
             // Each rule has raised the version.
             long chargeBytes = Math.min(version, RuleStore.MAX_RULE_COUNT) * LOADING_RULE_BYTES;
-            loadBudget.acquireBlocking(chargeBytes, scheduler);
+            Supplier<T> load = () -> query.apply(findRules(version).orElseGet(() -> addRules(snapshot.loadRules())));
+            CompletableFuture<Void> charge = loadBudget.acquire(chargeBytes);
             try {
-                return query.apply(findRules(version).orElseGet(() -> addRules(snapshot.loadRules())));
+                if (!charge.isDone() && awaitPermitUnlessCharged(probePermit, charge)) {
+                    try {
+                        snapshot.tables()
+                                .probeRules(() ->
+                                        charge.isDone() || findRules(version).isPresent());
+                        if (awaitPermitUnlessCharged(reservePermit, charge)) {
+                            try {
+                                return load.get();
+                            } finally {
+                                reservePermit.release(1);
+                            }
+                        }
+                    } finally {
+                        probePermit.release(1);
+                    }
+                }
+                scheduler.awaitCompletion(charge);
+                return load.get();
             } finally {
-                loadBudget.release(chargeBytes);
+                loadBudget.release(charge.cancel(false) ? 0 : chargeBytes);
+            }
+        }
+
+        /** Blocks until {@code charge} is complete, or the caller holds one of {@code permits}. Returns true in the latter case. */
+        private boolean awaitPermitUnlessCharged(MemoryBudget permits, CompletableFuture<Void> charge) {
+            CompletableFuture<Void> permit = permits.acquire(1);
+            boolean keepsPermit = false;
+            try {
+                scheduler.awaitCompletion(CompletableFuture.anyOf(permit, charge));
+                keepsPermit = !charge.isDone();
+                return keepsPermit;
+            } finally {
+                if (!keepsPermit) {
+                    permits.release(permit.cancel(false) ? 0 : 1);
+                }
             }
         }
     }
