@@ -288,7 +288,7 @@ class LimitHeapTest {
                 });
     }
 
-    private static List<Container> openContainers(TestCluster cluster, String nodeId) {
+    static List<Container> openContainers(TestCluster cluster, String nodeId) {
         List<Container> containers = createList(cluster.containerCount, id -> cluster.createContainer(nodeId, id));
         containers.stream()
                 .map(container -> container.open(TakeoverHint.NONE))
