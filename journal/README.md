@@ -140,6 +140,7 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 
 ### CPU and latency
 
+- [The checks that changed with format 9](experiments/changed-checks-format-9.md), and [the cost of its fixes](experiments/cost-of-format-9-fixes.md)
 - [CPU time for each segment, row and subscription](experiments/many-segments-cpu.md)
 - [A node's CPU time at 47 MB/s](experiments/node-cpu.md)
 - [CPU time for each small append](experiments/small-appends.md)
