@@ -32,9 +32,6 @@ public record FleetBenchmark(
         Consumer<String> printLine) {
     private static final Duration FAILURE_POLL_INTERVAL = Duration.ofSeconds(1);
 
-    /** After a failure, the controller keeps the rendezvous bucket this long, so that the other machines learn of it. */
-    private static final Duration FAILURE_NOTICE = FAILURE_POLL_INTERVAL.multipliedBy(3);
-
     public FleetBenchmark {
         hosts.checkRoles(workload);
     }
@@ -59,8 +56,10 @@ public record FleetBenchmark(
                 }
                 return report;
             } catch (ExecutionException failure) {
-                rendezvous.recordFailure(members.getFirst().host() + ": " + failure.getMessage());
-                Thread.sleep(members.contains(controller) ? FAILURE_NOTICE : Duration.ZERO);
+                rendezvous.recordFailure(members.getFirst().host() + ": " + failure.getMessage(), members);
+                if (members.contains(controller)) {
+                    rendezvous.awaitFailureNoticed(hosts.members());
+                }
                 throw failure;
             }
         }

@@ -1,10 +1,11 @@
 package io.epochstore.harness.fleet;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toCollection;
 
 import io.epochstore.harness.report.JsonFiles;
 import io.epochstore.objectstore.ByteRange;
+import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
@@ -35,6 +36,9 @@ final class Rendezvous implements AutoCloseable {
 
     /** Ends the run if a machine is lost. It must exceed the longest load and its settling. */
     private static final Duration STEP_TIMEOUT = Duration.ofHours(8);
+
+    /** Ends the exchange of a failure if a machine is lost. It must exceed the time between the machines' starts. */
+    private static final Duration FAILURE_TIMEOUT = Duration.ofMinutes(2);
 
     private static final String FAILURE_KEY = "failure";
 
@@ -77,29 +81,17 @@ final class Rendezvous implements AutoCloseable {
 
     void recordStep(Step step, Member member, Object result) throws InterruptedException {
         try {
-            byte[] content = JsonFiles.formatValue(result).getBytes(UTF_8);
+            String text = JsonFiles.formatValue(result);
             var _ = pollUntilPresent(
-                    () -> Optional.of(bucket.create(formatKey(step, member), Unpooled.wrappedBuffer(content))),
-                    () -> "the controller");
+                    () -> Optional.of(createText(formatKey(step, member), text)), () -> "the controller");
         } catch (IOException e) {
             throw new UncheckedIOException("cannot encode the result of " + formatKey(step, member), e);
         }
     }
 
     void awaitStep(Step step, List<Member> members) throws InterruptedException {
-        Set<String> missingKeys = new LinkedHashSet<>();
-        members.forEach(member -> missingKeys.add(formatKey(step, member)));
-        var _ = pollUntilPresent(
-                () -> {
-                    String cursor = null;
-                    do {
-                        ListPage page = bucket.list(step + "/", cursor);
-                        page.objects().forEach(entry -> missingKeys.remove(entry.key()));
-                        cursor = page.nextCursor();
-                    } while (cursor != null);
-                    return Optional.of(missingKeys).filter(Set::isEmpty);
-                },
-                missingKeys::toString);
+        Set<String> missingKeys = formatKeys(step, members);
+        var _ = pollUntilPresent(() -> removePresentKeys(step, missingKeys), missingKeys::toString);
     }
 
     <T> T awaitResult(Step step, Member member, Class<T> type) throws InterruptedException {
@@ -120,10 +112,24 @@ final class Rendezvous implements AutoCloseable {
         return results;
     }
 
-    /** Makes one attempt to tell the other members. The first failure of a run stays. */
-    void recordFailure(String description) {
-        var _ = tryRequest(
-                () -> Optional.of(bucket.create(FAILURE_KEY, Unpooled.wrappedBuffer(description.getBytes(UTF_8)))));
+    /** Tells the other machines that the run has failed, and that {@code members} have finished. The first failure stays. */
+    void recordFailure(String description, List<Member> members) throws InterruptedException {
+        var _ = pollWithTimeout(
+                () -> {
+                    var _ = createText(FAILURE_KEY, description);
+                    return Optional.of(formatKeys(Step.FINISHED, members).stream()
+                            .map(key -> createText(key, "false"))
+                            .toList());
+                },
+                () -> "the controller",
+                FAILURE_TIMEOUT);
+    }
+
+    /** A machine that starts after the bucket has gone could not tell a failed run from one that has not begun. */
+    void awaitFailureNoticed(List<Member> members) throws InterruptedException {
+        Set<String> missingKeys = formatKeys(Step.FINISHED, members);
+        var _ = pollWithTimeout(
+                () -> removePresentKeys(Step.FINISHED, missingKeys), missingKeys::toString, FAILURE_TIMEOUT);
     }
 
     /** Makes one attempt. */
@@ -140,22 +146,45 @@ final class Rendezvous implements AutoCloseable {
         return step + "/" + member.getName();
     }
 
+    private static Set<String> formatKeys(Step step, List<Member> members) {
+        return members.stream().map(member -> formatKey(step, member)).collect(toCollection(LinkedHashSet::new));
+    }
+
     private Optional<String> readText(String key) {
         return bucket.readBytes(key, ByteRange.all()).map(bytes -> new String(bytes, UTF_8));
     }
 
+    private CreateResult createText(String key, String text) {
+        return bucket.create(key, Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
+    }
+
+    /** Returns an empty result while any of {@code missingKeys} remains. */
+    private Optional<Set<String>> removePresentKeys(Step step, Set<String> missingKeys) {
+        String cursor = null;
+        do {
+            ListPage page = bucket.list(step + "/", cursor);
+            page.objects().forEach(entry -> missingKeys.remove(entry.key()));
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        return Optional.of(missingKeys).filter(Set::isEmpty);
+    }
+
     private <T> T pollUntilPresent(Supplier<Optional<T>> request, Supplier<String> describeWait)
             throws InterruptedException {
+        return pollWithTimeout(request, describeWait, STEP_TIMEOUT)
+                .orElseThrow(() -> new IllegalStateException("timed out after %s hours while waiting for %s"
+                        .formatted(STEP_TIMEOUT.toHours(), describeWait.get())));
+    }
+
+    private <T> Optional<T> pollWithTimeout(
+            Supplier<Optional<T>> request, Supplier<String> describeWait, Duration timeout)
+            throws InterruptedException {
+        long startNanos = System.nanoTime();
         for (long pollCount = 1; ; pollCount++) {
             Optional<T> result = tryRequest(request);
-            if (result.isPresent()) {
-                return result.get();
+            if (result.isPresent() || System.nanoTime() - startNanos >= timeout.toNanos()) {
+                return result;
             }
-            checkState(
-                    pollCount < STEP_TIMEOUT.dividedBy(POLL_INTERVAL),
-                    "timed out after %s hours while waiting for %s",
-                    STEP_TIMEOUT.toHours(),
-                    describeWait.get());
             if (pollCount % POLLS_PER_REPORT == 0 && reportedWaits.add(describeWait.get())) {
                 progressListener.accept("waiting for " + describeWait.get());
             }

@@ -1,0 +1,8 @@
+# The tail of appends on uneven machines
+
+## The question
+
+On 60 machines, 1519fd35 had a steady p99 of 787 ms, where one machine has 325. About 105 ms of the median were outside the node's own figure.
+Which part of an append makes the tail there: the generator, the client, the tick, the PUT, the witness or the reply, and on whose machine?
+
+One machine cannot answer that, since it has neither CPU steal nor links. A quarter of the fleet can: 15 nodes, 10 emulators and 8 generators.
