@@ -45,6 +45,10 @@ record Fleet(
         return HostList.formatStoreUri(emulators.subList(countChunkBuckets(), emulators.size()));
     }
 
+    String getProfile(Member emulator) {
+        return emulator.index() < countChunkBuckets() ? workload.storeProfile() : workload.logStoreProfile();
+    }
+
     private int countChunkBuckets() {
         return hosts.getMembers(Role.EMULATOR).size() - workload.logBuckets();
     }

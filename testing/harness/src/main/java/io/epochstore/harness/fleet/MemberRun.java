@@ -111,6 +111,8 @@ record MemberRun(Fleet fleet, Member self) {
         Collections.addAll(arguments, "--seed", Integer.toString(self.index()), "--history", historyFile.toString());
         Collections.addAll(
                 arguments, "--preallocate-mb", Long.toString(fleet.options().emulatorMb()));
+        // Epochs that open on a store without latency would keep the short fence lease of a fast log.
+        Collections.addAll(arguments, "--profile", fleet.getProfile(self));
         try (ToolHost host = openToolHost()) {
             host.startServer(arguments);
             recordStep(Step.STARTED);
