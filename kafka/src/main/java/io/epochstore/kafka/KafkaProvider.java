@@ -32,7 +32,7 @@ import io.netty.channel.ChannelHandler;
 /** Wires the Kafka protocol into a node. */
 public final class KafkaProvider implements ExtensionProvider {
     // The caches' fractions of the heap.
-    private static final int PARTITION_CACHE_DIVISOR = 12;
+    private static final int PARTITION_CACHE_DIVISOR = 8;
     private static final int GROUP_CACHE_DIVISOR = 16;
     private static final int TOPIC_CACHE_DIVISOR = 128;
     private static final int LISTING_DIVISOR = 32;

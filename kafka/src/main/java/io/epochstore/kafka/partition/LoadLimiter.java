@@ -20,7 +20,8 @@ record LoadLimiter(MemoryBudget budget, int containerId, Scheduler scheduler) {
     enum Kind {
         STATE,
         WRITER,
-        RECORDS
+        RECORDS,
+        PREFETCH
     }
 
     /** A query that is queued until {@code grant} completes. */
@@ -31,6 +32,17 @@ record LoadLimiter(MemoryBudget budget, int containerId, Scheduler scheduler) {
                 grant.completeExceptionally(new KafkaStorageException("too many partitions are loading on this node"));
             }
         }
+    }
+
+    /** Starts {@code query}, whose result takes {@code resultBytes}, unless the budget has no spare room. Returns whether it has. */
+    boolean tryStartPrefetch(int resultBytes, Supplier<CompletableFuture<?>> query) {
+        String tenant = Kind.PREFETCH.name();
+        int chargeBytes = LOAD_BYTES + resultBytes;
+        if (budget.hasWaiters() || !budget.tryAcquire(tenant, chargeBytes, MemoryBudget.Urgency.SPECULATIVE)) {
+            return false;
+        }
+        Futures.addListener(query.get(), () -> budget.release(tenant, chargeBytes));
+        return true;
     }
 
     /** Starts {@code query} when the budget has room. It must not wait for another load. */

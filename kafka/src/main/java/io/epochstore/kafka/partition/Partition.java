@@ -2,7 +2,6 @@ package io.epochstore.kafka.partition;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.cache.Cache;
 import com.google.common.primitives.Longs;
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeRange;
@@ -114,14 +113,14 @@ public final class Partition {
             String segmentName,
             CatalogedPartition listing,
             Environment environment,
-            Cache<PartitionWriter.ProducerKey, ProducerState> idleProducers,
+            ProducerCache producerCache,
             LoadLimiter loads) {
         this.loads = loads;
         this.container = container;
         this.segmentName = segmentName;
         this.listing = listing;
         this.environment = environment;
-        this.writer = new PartitionWriter(this, environment, idleProducers);
+        this.writer = new PartitionWriter(this, environment, producerCache);
     }
 
     public PartitionWriter getWriter() {
@@ -178,6 +177,13 @@ public final class Partition {
         return container
                 .scanUnconfirmedAttributes(segmentName, STATE_RANGE, STATE_ATTRIBUTE_COUNT)
                 .thenApply(State::decode);
+    }
+
+    static void checkSameSegment(long expectedId, long actualId) {
+        if (actualId != expectedId) {
+            throw new ContainerException(
+                    ErrorCode.WRITER_FENCED, "segment %d has replaced segment %d".formatted(actualId, expectedId));
+        }
     }
 
     /** Throws unless an answer may state where the partition ends. A consumer that is told a wrong end resets its offset. */

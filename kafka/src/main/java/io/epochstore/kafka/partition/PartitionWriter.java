@@ -2,10 +2,7 @@ package io.epochstore.kafka.partition;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.cache.Cache;
 import io.epochstore.core.api.AttributeKey;
-import io.epochstore.core.api.AttributeRange;
-import io.epochstore.core.api.AttributeScan;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
@@ -23,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.jspecify.annotations.Nullable;
@@ -37,18 +33,13 @@ import org.jspecify.annotations.Nullable;
  * else has been. After any failure, a new generation fences the old one before the state is read again.
  */
 public final class PartitionWriter {
-    private static final AtomicLong GENERATION_COUNT = new AtomicLong();
-
     /** How long the batches of former leaders enlarge a producer's state. The Java client stops resending after 2 minutes by default. */
     private static final Duration INHERITED_BATCH_RETENTION = Duration.ofMinutes(5);
-
-    /** A producer's cached state, which is valid in one generation. */
-    record ProducerKey(long generationSerial, long producerId) {}
 
     private final Partition partition;
     private final Clock clock;
     private final SerialExecutor executor;
-    private final Cache<ProducerKey, ProducerState> idleProducers;
+    private final ProducerCache producerCache;
 
     /** The batches that wait for the generation or for their producers' states, in arrival order. */
     private final Deque<PendingBatch> queue = new ArrayDeque<>();
@@ -86,7 +77,7 @@ public final class PartitionWriter {
 
     /** A producer that has queued or uncommitted batches. */
     private static final class ActiveProducer {
-        final ProducerKey key;
+        final long id;
         int batchCount;
 
         /** Null while it loads. */
@@ -95,33 +86,32 @@ public final class PartitionWriter {
 
         LoadLimiter.@Nullable Load<ProducerState> load;
 
-        ActiveProducer(ProducerKey key) {
-            this.key = key;
+        ActiveProducer(long id) {
+            this.id = id;
         }
     }
 
     private static final class Generation {
-        /** Unique in this process. */
-        final long serial = GENERATION_COUNT.incrementAndGet();
-
         final SegmentAppender appender;
+        final StoredProducers storedProducers;
         final Map<Long, ActiveProducer> producers = new HashMap<>();
         Partition.State state;
 
         /** Succeeds when all appends so far have committed. */
         CompletableFuture<?> lastAppend = CompletableFuture.allOf();
 
-        Generation(SegmentAppender appender, Partition.State state) {
+        Generation(SegmentAppender appender, StoredProducers storedProducers, Partition.State state) {
             this.appender = appender;
+            this.storedProducers = storedProducers;
             this.state = state;
         }
     }
 
-    PartitionWriter(Partition partition, Environment environment, Cache<ProducerKey, ProducerState> idleProducers) {
+    PartitionWriter(Partition partition, Environment environment, ProducerCache producerCache) {
         this.partition = partition;
         this.clock = environment.clock();
         this.executor = environment.scheduler().newSerialExecutor();
-        this.idleProducers = idleProducers;
+        this.producerCache = producerCache;
     }
 
     /**
@@ -206,18 +196,11 @@ public final class PartitionWriter {
         CompletableFuture<SegmentAppender> opened = SegmentAppender.open(partition.getContainer(), segmentId, executor);
         partition.getContainer().expediteCommit();
         return opened.thenCompose(appender -> partition.readUnconfirmedState().thenApply(state -> {
-            checkSameSegment(segmentId, state.segmentId());
+            Partition.checkSameSegment(segmentId, state.segmentId());
             partition.installState(state);
             partition.checkEndIsProved(state);
-            return new Generation(appender, state);
+            return new Generation(appender, new StoredProducers(partition, segmentId, producerCache, executor), state);
         }));
-    }
-
-    private static void checkSameSegment(long expectedId, long actualId) {
-        if (actualId != expectedId) {
-            throw new ContainerException(
-                    ErrorCode.WRITER_FENCED, "segment %d has replaced segment %d".formatted(actualId, expectedId));
-        }
     }
 
     /** Starts to load the state of an unknown producer, so that the loads of queued batches overlap. */
@@ -227,8 +210,8 @@ public final class PartitionWriter {
             return;
         }
         pending.producer = current.producers.computeIfAbsent(producerId, _ -> {
-            var producer = new ActiveProducer(new ProducerKey(current.serial, producerId));
-            producer.state = idleProducers.asMap().remove(producer.key);
+            var producer = new ActiveProducer(producerId);
+            producer.state = current.storedProducers.findCachedState(producerId).orElse(null);
             if (producer.state == null) {
                 loadProducer(current, producer);
             }
@@ -237,21 +220,8 @@ public final class PartitionWriter {
         pending.producer.batchCount++;
     }
 
-    /** The state is outdated only if the generation is fenced. Its appends then fail, and its refusals are not confirmed. */
     private void loadProducer(Generation current, ActiveProducer producer) {
-        long segmentId = current.state.segmentId();
-        producer.load = partition
-                .getLoads()
-                .submitQuery(
-                        LoadLimiter.Kind.WRITER,
-                        () -> partition
-                                .getContainer()
-                                .scanUnconfirmedAttributes(
-                                        partition.getSegmentName(), getProducerRange(producer.key.producerId()), 1)
-                                .thenApply(scan -> {
-                                    checkSameSegment(segmentId, scan.segment().segmentId());
-                                    return decodeProducer(scan);
-                                }));
+        producer.load = current.storedProducers.loadState(producer.id);
         executeAfter(
                 producer.load.result(),
                 state -> {
@@ -265,23 +235,15 @@ public final class PartitionWriter {
                 });
     }
 
-    private static AttributeRange getProducerRange(long producerId) {
-        return new AttributeKey(PartitionTail.PRODUCER_NAMESPACE, producerId).toRange();
-    }
-
-    private static ProducerState decodeProducer(AttributeScan scan) {
-        return scan.findFirstValue().map(ProducerState::decode).orElse(ProducerState.UNKNOWN);
-    }
-
     /** A state leaves its generation only when it is durable, so that a load after its eviction restores it. */
     private void releaseProducer(Generation current, @Nullable ActiveProducer producer) {
         if (producer != null && --producer.batchCount == 0) {
-            current.producers.remove(producer.key.producerId());
+            current.producers.remove(producer.id);
             if (producer.load != null) {
                 producer.load.withdrawIfQueued();
             }
             if (producer.state != null && current.equals(generation)) {
-                idleProducers.put(producer.key, producer.state);
+                current.storedProducers.putState(producer.id, producer.state);
             }
         }
     }
@@ -356,10 +318,8 @@ public final class PartitionWriter {
      */
     private CompletableFuture<AppendReceipt> confirmRefusal(
             Generation current, long producerId, ProducerState decidingState, ApiException refusal) {
-        long segmentId = current.state.segmentId();
         return current.lastAppend
-                .thenCompose(_ -> partition.getContainer().scanAttributes(segmentId, getProducerRange(producerId), 1))
-                .thenApply(PartitionWriter::decodeProducer)
+                .thenCompose(_ -> current.storedProducers.readConfirmedState(producerId))
                 .thenCompose(durableState -> CompletableFuture.failedFuture(
                         durableState.equals(decidingState)
                                 ? refusal

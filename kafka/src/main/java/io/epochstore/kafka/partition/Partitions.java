@@ -1,7 +1,5 @@
 package io.epochstore.kafka.partition;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.kafka.topic.LocalContainers;
@@ -17,29 +15,26 @@ import java.util.function.LongConsumer;
  * the writer of the first. Thread-safe.
  */
 public final class Partitions {
-    // Estimated heap sizes.
+    /** The estimated heap size of a partition. */
     private static final int PARTITION_BYTES = 1536;
-    private static final int PRODUCER_BYTES = 1024;
 
     private final LocalContainers containers;
     private final TopicCache topics;
     private final Environment environment;
-    private final Cache<PartitionWriter.ProducerKey, ProducerState> idleProducers;
+    private final ProducerCache producerCache;
     private final MemoryBudget loadBudget;
 
     /** Guarded by this. */
     private final PartitionCache partitions;
 
-    /** The partitions get 2/3 of {@code capacityBytes}, and the producers' states and the running queries 1/6 each. */
+    /** The partitions get 4/9 of {@code capacityBytes}, the producers' states 4/9, and the running queries 1/9. */
     public Partitions(LocalContainers containers, TopicCache topics, Environment environment, long capacityBytes) {
         this.containers = containers;
         this.topics = topics;
         this.environment = environment;
-        this.partitions = new PartitionCache(environment, capacityBytes * 2 / 3 / PARTITION_BYTES);
-        this.idleProducers = CacheBuilder.newBuilder()
-                .maximumSize(capacityBytes / 6 / PRODUCER_BYTES)
-                .build();
-        this.loadBudget = MemoryBudget.createStandalone(capacityBytes / 6);
+        this.partitions = new PartitionCache(environment, capacityBytes * 4 / 9 / PARTITION_BYTES);
+        this.producerCache = new ProducerCache(capacityBytes * 4 / 9);
+        this.loadBudget = MemoryBudget.createStandalone(capacityBytes / 9);
     }
 
     /**
@@ -66,7 +61,7 @@ public final class Partitions {
                     segmentName,
                     topics.getCatalogedPartition(topic, index),
                     environment,
-                    idleProducers,
+                    producerCache,
                     loads);
             evicted = partitions.putPartition(partition);
         }

@@ -4,13 +4,15 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.epochstore.core.api.AttributeValue;
 import io.epochstore.kafka.batch.BatchView;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.LongStream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /**
  * The latest batches of an idempotent producer in one partition, by which its retries are recognized.
@@ -25,6 +27,11 @@ record ProducerState(long epoch, List<StoredBatch> batches) {
     private static final int MAX_INHERITED_BATCH_COUNT = 3 * WINDOW_BATCH_COUNT;
 
     private static final int FIELDS_PER_BATCH = 3;
+    private static final int COMPACT_FIELDS_PER_BATCH = 4;
+    private static final int MAX_VARINT_BYTES = 10;
+
+    /** The compact encoding states the first batch as its difference from this one. */
+    private static final StoredBatch INITIAL_BATCH = new StoredBatch(0, 0, new AppendReceipt(0, 0));
 
     static final ProducerState UNKNOWN = new ProducerState(-1, List.of());
 
@@ -43,13 +50,47 @@ record ProducerState(long epoch, List<StoredBatch> batches) {
     }
 
     AttributeValue encode() {
-        LongStream.Builder fields = LongStream.builder().add(epoch);
+        long[] fields = new long[1 + batches.size() * FIELDS_PER_BATCH];
+        int index = 0;
+        fields[index++] = epoch;
         for (StoredBatch batch : batches) {
-            fields.add((long) batch.baseSequence() << Integer.SIZE | batch.recordCount())
-                    .add(batch.receipt().baseOffset())
-                    .add(batch.receipt().logAppendTimeMillis());
+            fields[index++] = (long) batch.baseSequence() << Integer.SIZE | batch.recordCount();
+            fields[index++] = batch.receipt().baseOffset();
+            fields[index++] = batch.receipt().logAppendTimeMillis();
         }
-        return AttributeValue.ofLongs(fields.build().toArray());
+        return AttributeValue.ofLongs(fields);
+    }
+
+    /** Returns an encoding for the cache only, in which a batch differs from the previous one by about five bytes. */
+    byte[] encodeCompact() {
+        ByteBuffer output = ByteBuffer.allocate(MAX_VARINT_BYTES * (1 + batches.size() * COMPACT_FIELDS_PER_BATCH));
+        ByteUtils.writeVarlong(epoch, output);
+        StoredBatch previous = INITIAL_BATCH;
+        for (StoredBatch batch : batches) {
+            ByteUtils.writeVarint(batch.baseSequence() - previous.baseSequence() - previous.recordCount(), output);
+            ByteUtils.writeVarint(batch.recordCount(), output);
+            ByteUtils.writeVarlong(batch.receipt().baseOffset() - previous.receipt().baseOffset(), output);
+            ByteUtils.writeVarlong(
+                    batch.receipt().logAppendTimeMillis() - previous.receipt().logAppendTimeMillis(), output);
+            previous = batch;
+        }
+        return Arrays.copyOf(output.array(), output.position());
+    }
+
+    static ProducerState decodeCompact(byte[] bytes) {
+        ByteBuffer input = ByteBuffer.wrap(bytes);
+        long epoch = ByteUtils.readVarlong(input);
+        List<StoredBatch> batches = new ArrayList<>(WINDOW_BATCH_COUNT);
+        while (input.hasRemaining()) {
+            StoredBatch previous = batches.isEmpty() ? INITIAL_BATCH : batches.getLast();
+            batches.add(new StoredBatch(
+                    previous.baseSequence() + previous.recordCount() + ByteUtils.readVarint(input),
+                    ByteUtils.readVarint(input),
+                    new AppendReceipt(
+                            previous.receipt().baseOffset() + ByteUtils.readVarlong(input),
+                            previous.receipt().logAppendTimeMillis() + ByteUtils.readVarlong(input))));
+        }
+        return new ProducerState(epoch, batches);
     }
 
     /** Returns the receipt of the original if {@code batch} is a retry. */

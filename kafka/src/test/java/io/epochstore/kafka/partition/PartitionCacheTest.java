@@ -2,7 +2,6 @@ package io.epochstore.kafka.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.cache.CacheBuilder;
 import com.google.common.reflect.Reflection;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.MemoryBudget;
@@ -41,7 +40,7 @@ class PartitionCacheTest {
                         prefix + index,
                         new ListedPartition(),
                         environment,
-                        CacheBuilder.newBuilder().build(),
+                        new ProducerCache(1 << 20),
                         loads));
                 missCount++;
             }

@@ -1,6 +1,5 @@
 package io.epochstore.kafka.partition;
 
-import com.google.common.cache.CacheBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.MemoryBudget;
@@ -35,7 +34,7 @@ public final class PartitionClient {
                 segmentName,
                 listing,
                 environment,
-                CacheBuilder.newBuilder().build(),
+                new ProducerCache(1 << 20),
                 new LoadLimiter(MemoryBudget.createStandalone(1 << 30), 0, environment.scheduler()));
         this.environment = environment;
         var budget = new EvictingBudget("deliveries", MemoryBudget.createStandalone(1 << 30), Duration.ZERO, () -> 0);

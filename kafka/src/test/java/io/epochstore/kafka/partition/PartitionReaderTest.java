@@ -2,7 +2,6 @@ package io.epochstore.kafka.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.cache.CacheBuilder;
 import com.google.common.reflect.Reflection;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeRange;
@@ -243,7 +242,7 @@ class PartitionReaderTest {
                     SEGMENT_NAME,
                     new ListedPartition(),
                     environment,
-                    CacheBuilder.newBuilder().build(),
+                    new ProducerCache(1 << 20),
                     new LoadLimiter(loadBudget, 0, scheduler));
         }
 

@@ -3,8 +3,6 @@ package io.epochstore.kafka.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.reflect.Reflection;
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.Container;
@@ -68,6 +66,49 @@ class PartitionSimulationTest {
             var simulation = new Simulation(seed, 5_000_000);
             simulation.run(environment -> new Run(simulation, environment).runScenario());
         }));
+    }
+
+    /** Scans of the producers' states overlap their appends, and the cache drops a table at a size that depends on the seed. */
+    @Test
+    void scannedStatesRecognizeTheRetriesOfManyProducers() {
+        SeedRunner.assertNoFailures(SeedRunner.findFailures("seed", LongStream.rangeClosed(1, SEED_COUNT), seed -> {
+            var simulation = new Simulation(seed, 5_000_000);
+            int cacheBytes = 4000 + 1000 * (int) (seed % 20);
+            simulation.run(environment -> new Run(simulation, environment, 16, 10, cacheBytes, 1 << 20).runScenario());
+        }));
+    }
+
+    @Test
+    void newLeaderKnowsAllProducersAfterAFewQueries() {
+        var simulation = new Simulation(1);
+        simulation.run(environment -> {
+            var run = new Run(simulation, environment, 0, 0, 1 << 20, 1 << 20);
+            run.createSegment();
+            run.takeOverWithoutRefusals();
+            long[] producerIds = environment.random().longs(600, 0, Long.MAX_VALUE).toArray();
+            for (int index = 0; index < 500; index++) {
+                run.scheduler.await(run.sendBatch(run.partitions.getLast(), producerIds[index], 0));
+            }
+            run.takeOver();
+            var queryCount = new AtomicInteger();
+            Container counted = Reflection.newProxy(Container.class, (_, method, arguments) -> {
+                queryCount.addAndGet(method.getName().startsWith("scan") ? 1 : 0);
+                return method.invoke(run.containers.getLast(), arguments);
+            });
+            var partition = new Partition(
+                    counted, Run.SEGMENT_NAME, new ListedPartition(), environment, run.producerCache, run.loads);
+
+            for (int index = 0; index < producerIds.length; index++) {
+                assertThat(run.scheduler
+                                .await(run.sendBatch(partition, producerIds[index], 0))
+                                .baseOffset())
+                        .isEqualTo(2 * index);
+            }
+
+            assertThat(run.scheduler.await(partition.readState()).tail().endOffset())
+                    .isEqualTo(2 * producerIds.length);
+            assertThat(queryCount.get()).isLessThan(50);
+        });
     }
 
     @Test
@@ -161,7 +202,7 @@ class PartitionSimulationTest {
                     Run.SEGMENT_NAME,
                     new ListedPartition(),
                     environment,
-                    run.idleProducers,
+                    run.producerCache,
                     run.loads));
             scenario.accept(run);
         });
@@ -170,8 +211,6 @@ class PartitionSimulationTest {
     private static final class Run {
         private static final String SEGMENT_NAME = "kafka/topic/0/0";
         private static final ClusterRecord CLUSTER = new ClusterRecord(new UUID(1, 2), 1, List.of("bucket"));
-        private static final int PRODUCER_COUNT = 3;
-        private static final int BATCH_COUNT = 40;
         private static final int MAX_IN_FLIGHT = 5;
 
         private final Environment environment;
@@ -180,8 +219,9 @@ class PartitionSimulationTest {
         private final SimulatedObjectStore store;
         private final TrackingAllocator allocator = new TrackingAllocator();
         private final LoadLimiter loads;
-        private final Cache<PartitionWriter.ProducerKey, ProducerState> idleProducers =
-                CacheBuilder.newBuilder().maximumSize(2).build();
+        private final ProducerCache producerCache;
+        private final int producerCount;
+        private final int batchCount;
         private final ChargedMemory memory;
         private final List<Container> containers = new ArrayList<>();
 
@@ -191,16 +231,28 @@ class PartitionSimulationTest {
         private final NavigableMap<Long, String> acknowledgedBatches = new TreeMap<>();
         private int unreleasedBatchCount;
 
+        /** The cache drops a table at its third producer, and the budget is so small that loads queue. */
         Run(Simulation simulation, Environment environment) {
+            this(simulation, environment, 3, 40, 3400, 3 * LoadLimiter.LOAD_BYTES);
+        }
+
+        Run(
+                Simulation simulation,
+                Environment environment,
+                int producerCount,
+                int batchCount,
+                int cacheBytes,
+                int loadBytes) {
+            this.producerCount = producerCount;
+            this.batchCount = batchCount;
+            producerCache = new ProducerCache(cacheBytes);
             this.environment = environment;
             scheduler = environment.scheduler();
             choices = new RandomChoices(environment.random());
             store = new SimulatedObjectStore(simulation);
             var budget =
                     new EvictingBudget("deliveries", MemoryBudget.createStandalone(1 << 30), Duration.ZERO, () -> 0);
-            // So small that loads queue.
-            loads = new LoadLimiter(
-                    MemoryBudget.createStandalone(3 * LoadLimiter.LOAD_BYTES), 0, environment.scheduler());
+            loads = new LoadLimiter(MemoryBudget.createStandalone(loadBytes), 0, environment.scheduler());
             memory = new ChargedMemory(allocator, budget.openAccount("tenant", MemoryBudget.Urgency.CONTROL, () -> {}));
         }
 
@@ -218,7 +270,7 @@ class PartitionSimulationTest {
             store.setFaultInjector(_ -> choices.drawOneIn(20)
                     ? new StoreFault.Delay(choices.drawDuration(10, 1500))
                     : new StoreFault.None());
-            CompletableFuture<Void> producers = CompletableFuture.allOf(LongStream.range(0, PRODUCER_COUNT)
+            CompletableFuture<Void> producers = CompletableFuture.allOf(LongStream.range(0, producerCount)
                     .mapToObj(producerId -> scheduler.forkAction("producer", () -> runProducer(producerId)))
                     .toArray(CompletableFuture<?>[]::new));
             while (!scheduler.awaitCompletion(producers, choices.drawDuration(500, 6000))) {
@@ -256,7 +308,7 @@ class PartitionSimulationTest {
         void takeOverWithoutRefusals() {
             takeOver();
             partitions.add(new Partition(
-                    containers.getLast(), SEGMENT_NAME, new ListedPartition(), environment, idleProducers, loads));
+                    containers.getLast(), SEGMENT_NAME, new ListedPartition(), environment, producerCache, loads));
         }
 
         /** As after an eviction from the node's cache, the earlier instance keeps its requests. */
@@ -270,17 +322,17 @@ class PartitionSimulationTest {
                 return method.invoke(container, arguments);
             });
             partitions.add(
-                    new Partition(overloaded, SEGMENT_NAME, new ListedPartition(), environment, idleProducers, loads));
+                    new Partition(overloaded, SEGMENT_NAME, new ListedPartition(), environment, producerCache, loads));
         }
 
         /** Resends all unacknowledged batches after any failure. A refusal of the oldest would be fatal for a real client. */
         private void runProducer(long producerId) {
             int acknowledgedCount = 0;
-            while (acknowledgedCount < BATCH_COUNT) {
+            while (acknowledgedCount < batchCount) {
                 int age = choices.drawOneIn(4) ? choices.random().nextInt(Math.min(3, partitions.size())) : 0;
                 Partition partition = partitions.reversed().get(age);
                 List<CompletableFuture<AppendReceipt>> results = IntStream.range(
-                                acknowledgedCount, Math.min(BATCH_COUNT, acknowledgedCount + MAX_IN_FLIGHT))
+                                acknowledgedCount, Math.min(batchCount, acknowledgedCount + MAX_IN_FLIGHT))
                         .mapToObj(batchIndex -> sendBatch(partition, producerId, batchIndex))
                         .toList();
                 for (CompletableFuture<AppendReceipt> result : results) {
@@ -334,8 +386,8 @@ class PartitionSimulationTest {
                     scheduler,
                     Deadline.after(1, TimeUnit.DAYS));
             Partition.State state = scheduler.await(partition.readState());
-            assertThat(reader.findEndOffset()).isEqualTo(2 * PRODUCER_COUNT * BATCH_COUNT);
-            assertThat(acknowledgedBatches).hasSize(PRODUCER_COUNT * BATCH_COUNT);
+            assertThat(reader.findEndOffset()).isEqualTo(2 * producerCount * batchCount);
+            assertThat(acknowledgedBatches).hasSize(producerCount * batchCount);
             acknowledgedBatches.forEach((offset, expectedBatch) -> {
                 ByteBuf bytes = reader.readBatches(state, offset + 1, 0, /* mayExceedLimit= */ true)
                         .bytes();
@@ -345,10 +397,10 @@ class PartitionSimulationTest {
                         .isEqualTo(expectedBatch);
                 memory.releaseBuffer(bytes);
             });
-            for (long producerId = 0; producerId < PRODUCER_COUNT; producerId++) {
+            for (long producerId = 0; producerId < producerCount; producerId++) {
                 String prefix = producerId + "/";
                 assertThat(acknowledgedBatches.values().stream().filter(name -> name.startsWith(prefix)))
-                        .isEqualTo(IntStream.range(0, BATCH_COUNT)
+                        .isEqualTo(IntStream.range(0, batchCount)
                                 .mapToObj(index -> prefix + 2 * index)
                                 .toList());
             }

@@ -10,6 +10,7 @@ import io.epochstore.runtime.BinarySearch;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.RandomAccess;
@@ -39,6 +40,7 @@ public final class LogHeader {
     private final long commitTimeMillis;
     private final int appendCount;
     private final List<LogOperation> controlOperations;
+    private final List<LogOperation> nameChanges;
     private final long attributeHeapBytes;
     /** 1 if the first group holds changes of rules, which belong to no segment; otherwise 0. */
     private final int firstSegmentIndex;
@@ -49,6 +51,7 @@ public final class LogHeader {
     private final long[] segmentIds;
     private final long[] startOffsets;
     private final int[] bodyPositions;
+    private final BitSet segmentControlIndexes = new BitSet();
 
     // The start of each segment's range, and then the end of the last one.
     private final int[] payloadPositions;
@@ -87,6 +90,10 @@ public final class LogHeader {
         filter = new SegmentFilter(segmentIds);
         appendCount = operationCount - controls.size();
         controlOperations = List.copyOf(controls);
+        nameChanges = controls.stream()
+                .filter(operation -> operation instanceof LogOperation.CreateSegment
+                        || operation instanceof LogOperation.DeleteSegment)
+                .toList();
         firstSegmentIndex = !controls.isEmpty() && controls.getFirst() instanceof LogOperation.ChangeRule ? 1 : 0;
         long heapBytes = 0;
         for (LogOperation operation : controls) {
@@ -118,7 +125,12 @@ public final class LogHeader {
                 checkContiguous(offset, length, startOffsets[index] + payloadLength);
                 payloadLength = Math.addExact(payloadLength, length);
             } else {
-                controls.add(LogCodec.readOperation(reader, segmentId));
+                LogOperation operation = LogCodec.readOperation(reader, segmentId);
+                controls.add(operation);
+                if (!(operation instanceof LogOperation.PutAttribute
+                        || operation instanceof LogOperation.DeleteAttributes)) {
+                    segmentControlIndexes.set(index);
+                }
             }
         }
         payloadPositions[index + 1] = Math.addExact(payloadPositions[index], payloadLength);
@@ -206,6 +218,11 @@ public final class LogHeader {
         return controlOperations;
     }
 
+    /** Returns the creations and deletions of segments among {@link #getControlOperations()}. */
+    public List<LogOperation> getNameChanges() {
+        return nameChanges;
+    }
+
     /** Returns the changes of rules in commit order. They also begin {@link #getControlOperations()}. */
     public List<LogOperation.ChangeRule> getRuleChanges() {
         return firstSegmentIndex == 0
@@ -228,6 +245,10 @@ public final class LogHeader {
     /** Returns the position in the chunk of each segment's payloads. */
     int[] copyPayloadPositions() {
         return payloadPositions.clone();
+    }
+
+    boolean hasSegmentControls(int index) {
+        return segmentControlIndexes.get(index);
     }
 
     List<LogOperation> sliceControlOperations(int index) {

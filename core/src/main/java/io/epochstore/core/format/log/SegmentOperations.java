@@ -35,13 +35,7 @@ public record SegmentOperations(
 
     /** Returns whether an operation is neither an append nor a change of attributes. */
     public boolean hasSegmentControls() {
-        for (LogOperation operation : getControlOperations()) {
-            if (!(operation instanceof LogOperation.PutAttribute
-                    || operation instanceof LogOperation.DeleteAttributes)) {
-                return true;
-            }
-        }
-        return false;
+        return header.hasSegmentControls(index);
     }
 
     public long getEndOffset() {

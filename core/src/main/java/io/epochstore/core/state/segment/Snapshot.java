@@ -144,8 +144,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     }
 
     static void replaySegment(SegmentOperations section, Map<Long, SegmentState> segments) {
-        List<LogOperation> controls = section.getControlOperations();
-        if (!controls.isEmpty() && controls.getFirst() instanceof LogOperation.CreateSegment create) {
+        if (section.hasSegmentControls() && section.getControlOperations().getFirst() instanceof LogOperation.CreateSegment create) {
             segments.put(section.segmentId(), new SegmentState(create));
         }
         SegmentState segment = segments.get(section.segmentId());
@@ -176,7 +175,7 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     public Map<String, Optional<Long>> getNameChanges(Predicate<String> isSelected) {
         Map<String, Optional<Long>> changes = new LinkedHashMap<>();
         for (LiveChunk chunk : log) {
-            for (LogOperation operation : chunk.getHeader().getControlOperations()) {
+            for (LogOperation operation : chunk.getHeader().getNameChanges()) {
                 if (operation instanceof LogOperation.DeleteSegment delete && isSelected.test(delete.name())) {
                     changes.put(delete.name(), Optional.empty());
                 } else if (operation instanceof LogOperation.CreateSegment create && isSelected.test(create.name())) {

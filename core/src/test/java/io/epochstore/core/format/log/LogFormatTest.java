@@ -3,6 +3,9 @@ package io.epochstore.core.format.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.AttributeKey;
+import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.Checksums;
@@ -75,6 +78,26 @@ class LogFormatTest {
         assertThat(readHeader(openReader(encodeBatch(batch))).segments())
                 .flatExtracting(SegmentOperations::decodeOperations)
                 .isEqualTo(operations);
+    }
+
+    /** Lookups use these indexes, so their cost does not grow with the attribute updates of the live log. */
+    @Test
+    void headerIndexesTheOperationsOtherThanAttributeUpdates() {
+        var attribute = new Attribute(new AttributeKey(1, 0), AttributeValue.ofLongs(7), Attribute.NEVER_EXPIRES);
+        var deletion = new LogOperation.DeleteSegment(2, "name");
+        var creation = new LogOperation.CreateSegment(3, "name", RetentionPolicy.KEEP_ALL, 0);
+        var batch = new LogBatch();
+        List.of(
+                        new LogOperation.PutAttribute(1, attribute),
+                        new LogOperation.PutAttribute(2, attribute),
+                        deletion,
+                        creation)
+                .forEach(batch::add);
+
+        LogHeader header = readHeader(openReader(encodeBatch(batch)));
+
+        assertThat(header.getNameChanges()).containsExactly(deletion, creation);
+        assertThat(header.segments()).map(SegmentOperations::hasSegmentControls).containsExactly(false, true, true);
     }
 
     @Test
