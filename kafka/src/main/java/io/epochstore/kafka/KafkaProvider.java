@@ -1,5 +1,7 @@
 package io.epochstore.kafka;
 
+import io.epochstore.core.api.HeapShare;
+import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.PartitionGuard;
 import io.epochstore.kafka.api.BrokerContext;
@@ -79,6 +81,7 @@ public final class KafkaProvider implements ExtensionProvider {
                 pauses,
                 containers,
                 node.appends().credits().getBudget(),
+                MemoryBudget.createStandalone(HeapShare.CALLS.computeBytes(node.heapBytes()) * 2 / 5),
                 new Partitions(containers, topics, environment, node.heapBytes() / PARTITION_CACHE_DIVISOR),
                 remotePartitions,
                 groups,

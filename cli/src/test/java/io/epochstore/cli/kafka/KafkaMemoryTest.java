@@ -4,7 +4,6 @@ import static io.epochstore.cli.kafka.RawKafkaConnection.createBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.io.Resources;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.emulator.control.EmulatorClient;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -43,6 +43,9 @@ class KafkaMemoryTest {
     private static final short FETCH_VERSION = 12;
     private static final Map<String, String> LARGE_BATCHES = Map.of("max.message.bytes", "16000000");
     private static final String VALUE = "x".repeat(3_900_000);
+
+    /** Longer than the time after which a connection's complete frames count as stalled. */
+    private static final Duration STALL_DURATION = Duration.ofSeconds(4);
 
     private final List<RawKafkaConnection> connections = new ArrayList<>();
     private LocalCluster cluster;
@@ -112,18 +115,15 @@ class KafkaMemoryTest {
                 .isEqualTo("0");
         MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(VALUE.getBytes(UTF_8)));
         List<Future<List<String>>> producers = new ArrayList<>();
-        Stopwatch stall = Stopwatch.createUnstarted();
         try (var emulator = new EmulatorClient(cluster.getEmulatorEndpoint().orElseThrow());
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             long holdId = emulator.addFault(FaultRule.of(new FaultAction.Hold()).withKeyPattern("/log/"));
-            stall.start();
             for (int count = 0; count < 30; count++) {
                 RawKafkaConnection connection = openConnection();
                 producers.add(threads.submit(() -> produceWindow(connection, partition, batch)));
             }
             waitUntilMetricExceeds("epochstore_client_memory_refusals_total.*requests", 0);
-            waitUntilMetricExceeds("epochstore_kafka_errors_total", 0);
-            stall.stop();
+            Thread.sleep(STALL_DURATION);
             emulator.removeFault(holdId);
         }
 
@@ -131,15 +131,42 @@ class KafkaMemoryTest {
         for (Future<List<String>> producer : producers) {
             results.addAll(producer.get());
         }
-        results.removeAll(List.of("KAFKA_STORAGE_ERROR", "NOT_LEADER_OR_FOLLOWER"));
         assertThat(results)
-                .map(Integer::valueOf)
-                .containsExactlyInAnyOrderElementsOf(
-                        IntStream.rangeClosed(1, results.size()).boxed().toList());
+                .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 150)
+                        .mapToObj(Integer::toString)
+                        .toList());
         try (var consumer = clients.createConsumer(List.of(partition), Map.of())) {
             assertThat(consumer.endOffsets(List.of(partition))).containsEntry(partition, results.size() + 1L);
         }
-        assertThat(stall.elapsed()).as("time until the first refusal").isGreaterThan(Duration.ofSeconds(2));
+    }
+
+    /** The heap of all requests is twice the budget {@code calls}, and their appends would be charged far more than the append budget. */
+    @Test
+    void producersOfTinyBatchesWaitForTheBudgetsAndKeepTheirConnections() throws Exception {
+        List<TopicPartition> partitions = clients.createTopic("tiny", 500, Map.of());
+        RawKafkaConnection first = openConnection();
+        first.sendProduce(partitions, createBatch(0, 0, 0, "first"));
+        assertThat(first.receiveProduceResults()).containsOnly("0");
+        List<RawKafkaConnection> producers = new ArrayList<>();
+        try (var emulator = new EmulatorClient(cluster.getEmulatorEndpoint().orElseThrow())) {
+            long holdId = emulator.addFault(FaultRule.of(new FaultAction.Hold()).withKeyPattern("/log/"));
+            for (int producerId = 1; producerId <= 200; producerId++) {
+                producers.add(openConnection());
+                producers.getLast().sendProduce(partitions, createBatch(producerId, 0, 0, "value"));
+            }
+            waitUntilMetricExceeds("epochstore_kafka_requests_total.*Produce", producers.size());
+            emulator.removeFault(holdId);
+        }
+
+        List<String> results = new ArrayList<>();
+        for (RawKafkaConnection producer : producers) {
+            results.addAll(producer.receiveProduceResults());
+        }
+        assertThat(results.stream().collect(Collectors.groupingBy(result -> result, Collectors.counting())))
+                .containsOnlyKeys(IntStream.rangeClosed(1, 200)
+                        .mapToObj(Integer::toString)
+                        .toList())
+                .allSatisfy((_, count) -> assertThat(count).isEqualTo(partitions.size()));
     }
 
     private static List<String> produceWindow(

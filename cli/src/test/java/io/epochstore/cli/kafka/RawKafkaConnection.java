@@ -99,27 +99,35 @@ final class RawKafkaConnection implements AutoCloseable {
     }
 
     void sendProduce(TopicPartition partition, MemoryRecords batch) throws IOException {
+        sendProduce(List.of(partition), batch);
+    }
+
+    /** Sends {@code batch} to each of {@code partitions}, which belong to one topic. */
+    void sendProduce(List<TopicPartition> partitions, MemoryRecords batch) throws IOException {
         ProduceRequestData request =
                 new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
         request.topicData()
                 .add(new ProduceRequestData.TopicProduceData()
-                        .setName(partition.topic())
-                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData()
-                                .setIndex(partition.partition())
-                                .setRecords(batch))));
+                        .setName(partitions.getFirst().topic())
+                        .setPartitionData(partitions.stream()
+                                .map(partition -> new ProduceRequestData.PartitionProduceData()
+                                        .setIndex(partition.partition())
+                                        .setRecords(batch))
+                                .toList()));
         sendBytes(encodeRequest(request, PRODUCE_VERSION));
     }
 
     String receiveProduceResult() throws IOException {
-        var answer = new ProduceResponseData(receiveResponse(ApiKeys.PRODUCE, PRODUCE_VERSION), PRODUCE_VERSION)
-                .responses()
-                .iterator()
-                .next()
-                .partitionResponses()
-                .getFirst();
-        return answer.errorCode() == 0
-                ? Long.toString(answer.baseOffset())
-                : Errors.forCode(answer.errorCode()).name();
+        return receiveProduceResults().getFirst();
+    }
+
+    List<String> receiveProduceResults() throws IOException {
+        return new ProduceResponseData(receiveResponse(ApiKeys.PRODUCE, PRODUCE_VERSION), PRODUCE_VERSION)
+                .responses().iterator().next().partitionResponses().stream()
+                        .map(answer -> answer.errorCode() == 0
+                                ? Long.toString(answer.baseOffset())
+                                : Errors.forCode(answer.errorCode()).name())
+                        .toList();
     }
 
     /** Sends {@code message} in an exchange of SASL PLAIN. */

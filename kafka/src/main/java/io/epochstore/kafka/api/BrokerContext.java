@@ -29,7 +29,11 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 
-/** What the handlers of one node share. Thread-safe. */
+/**
+ * What the handlers of one node share. Thread-safe.
+ *
+ * @param produceHeap the part of the budget for calls that produce requests may use
+ */
 public record BrokerContext(
         String clusterId,
         Environment environment,
@@ -39,6 +43,7 @@ public record BrokerContext(
         PauseDetector pauses,
         LocalContainers containers,
         MemoryBudget appendBudget,
+        MemoryBudget produceHeap,
         Partitions partitions,
         RemotePartitions remotePartitions,
         GroupRegistry groups,

@@ -3,13 +3,13 @@ package io.epochstore.kafka.api;
 import io.epochstore.kafka.batch.BatchValidator;
 import io.epochstore.kafka.batch.BatchView;
 import io.epochstore.kafka.partition.AppendReceipt;
+import io.epochstore.kafka.partition.BatchMemory;
 import io.epochstore.kafka.partition.Partition;
 import io.epochstore.kafka.partition.ProducerRetries;
 import io.epochstore.kafka.topic.TopicConfig;
 import io.epochstore.kafka.wire.ProtocolViolationException;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.runtime.Futures;
-import io.epochstore.server.memory.EvictingBudget;
 import io.epochstore.server.security.Permission;
 import io.grpc.Deadline;
 import io.netty.buffer.ByteBuf;
@@ -33,24 +33,27 @@ import org.apache.kafka.common.requests.ApiError;
 
 /** Serves {@code Produce}. It returns once the batches are queued, so the requests of a connection share commits. */
 record ProduceHandler(BrokerContext context) {
-    /** The futures and the queue entry of one batch. */
-    private static final int BATCH_STATE_BYTES = 1024;
+    /** Extends the timeout for the validation of a request's batches, which bounds its processor time: each can take most of a second. */
+    private static final Duration VALIDATION_ALLOWANCE = Duration.ofSeconds(2);
 
-    /** A batch that has waited this long for the append budget is submitted anyway. It is below the timeout that the documentation suggests to clients. */
-    private static final Duration MAX_BUDGET_WAIT = Duration.ofSeconds(2);
-
-    /** The client has not caused that wait, so its frames report progress this often, well within their budget's stall timeout. */
-    private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
-
-    /** {@code validation} bounds the processor time of a request, each of whose batches can take most of a second. */
-    private record Deadlines(Deadline budget, Deadline validation) {}
+    /** What the batches of one request share. Neither their wait for memory nor their validation starts after {@code deadline}. */
+    private record Produce(
+            Request request,
+            ProduceRequestData body,
+            TopicResolver resolver,
+            ProduceAdmission admission,
+            Deadline deadline) {}
 
     CompletableFuture<Optional<ApiMessage>> handleRequest(Request request) {
-        ProduceRequestData body = request.parseBody(ProduceRequestData::new);
-        request.chargeHeap(body.topicData().stream()
-                        .mapToLong(topic -> topic.partitionData().size())
-                        .sum()
-                * BATCH_STATE_BYTES);
+        var admission = new ProduceAdmission(context, request);
+        return admission
+                .admitBody()
+                .map(body -> appendBatches(request, body, admission))
+                .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+    }
+
+    private CompletableFuture<Optional<ApiMessage>> appendBatches(
+            Request request, ProduceRequestData body, ProduceAdmission admission) {
         var resolver = new TopicResolver(
                 context,
                 request,
@@ -60,9 +63,8 @@ record ProduceHandler(BrokerContext context) {
                         TopicProduceData::name,
                         topic -> topic.partitionData().stream().mapToInt(PartitionProduceData::index)));
         Duration timeout = BrokerContext.clampTimeout(body.timeoutMs());
-        var deadlines = new Deadlines(
-                BrokerContext.createDeadline(MAX_BUDGET_WAIT),
-                BrokerContext.createDeadline(timeout.plus(MAX_BUDGET_WAIT)));
+        var produce = new Produce(
+                request, body, resolver, admission, BrokerContext.createDeadline(timeout.plus(VALIDATION_ALLOWANCE)));
         var response = new ProduceResponseData();
         List<CompletableFuture<AppendReceipt>> appends = new ArrayList<>();
         List<CompletableFuture<?>> answers = new ArrayList<>();
@@ -75,7 +77,7 @@ record ProduceHandler(BrokerContext context) {
                 if (!appends.isEmpty()) {
                     context.environment().scheduler().yieldThread();
                 }
-                appends.add(startAppend(request, body, resolver, topic.name(), partition, deadlines));
+                appends.add(startAppend(produce, topic.name(), partition));
                 answers.add(appends.getLast()
                         .handle((receipt, failure) -> failure == null
                                 ? answer.setBaseOffset(receipt.baseOffset())
@@ -100,43 +102,18 @@ record ProduceHandler(BrokerContext context) {
         });
     }
 
-    /**
-     * Returns the bytes that it has charged to the append budget, until the container charges the batch itself. A refusal by the container
-     * costs a producer all its requests in flight and a backoff, which is far more than this wait. A light tenant may use the overdraft.
-     */
-    private int reserveAppendBudget(Request request, int sizeBytes, Deadline deadline) {
-        if (context.appendBudget().staysLight(request.getSession().getTenant(), sizeBytes)) {
-            return 0;
-        }
-        CompletableFuture<Void> grant = context.appendBudget().acquire(sizeBytes);
-        EvictingBudget.Account frames = request.getSession().requests().account();
-        while (!grant.isDone()
-                && !deadline.isExpired()
-                && !request.getAbortion().isDone()) {
-            frames.recordTransfer(frames.getChargedBytes());
-            context.environment().scheduler().awaitCompletion(grant, PROGRESS_INTERVAL);
-        }
-        return grant.cancel(false) ? 0 : sizeBytes;
-    }
-
-    private CompletableFuture<AppendReceipt> startAppend(
-            Request request,
-            ProduceRequestData body,
-            TopicResolver resolver,
-            String topicName,
-            PartitionProduceData data,
-            Deadlines deadlines) {
+    private CompletableFuture<AppendReceipt> startAppend(Produce produce, String topicName, PartitionProduceData data) {
+        Request request = produce.request();
         ByteBuf records = request.getRecordBytes(data.records());
         var header = new BatchView(records, records.readerIndex());
         if (records.readableBytes() < BatchView.HEADER_BYTES || header.getProducerId() == BatchView.NO_PRODUCER_ID) {
-            return submitBatch(request, body, resolver, topicName, data, deadlines, /* isOldest= */ false);
+            return submitBatch(produce, topicName, data, /* isOldest= */ false);
         }
         ProducerRetries retries = request.getSession().producerRetries();
         var key = new ProducerRetries.Key(topicName, data.index(), header.getProducerId(), header.getProducerEpoch());
         int sequence = header.getBaseSequence();
         boolean isOldest = retries.recordArrival(key, sequence);
-        CompletableFuture<AppendReceipt> result =
-                submitBatch(request, body, resolver, topicName, data, deadlines, isOldest);
+        CompletableFuture<AppendReceipt> result = submitBatch(produce, topicName, data, isOldest);
         var answer = new CompletableFuture<AppendReceipt>();
         Futures.addCallback(
                 result,
@@ -151,13 +128,10 @@ record ProduceHandler(BrokerContext context) {
     }
 
     private CompletableFuture<AppendReceipt> submitBatch(
-            Request request,
-            ProduceRequestData body,
-            TopicResolver resolver,
-            String topicName,
-            PartitionProduceData data,
-            Deadlines deadlines,
-            boolean isOldest) {
+            Produce produce, String topicName, PartitionProduceData data, boolean isOldest) {
+        Request request = produce.request();
+        ProduceRequestData body = produce.body();
+        TopicResolver resolver = produce.resolver();
         try {
             if (body.transactionalId() != null) {
                 throw CoordinatorHandler.newTransactionRefusal();
@@ -166,7 +140,7 @@ record ProduceHandler(BrokerContext context) {
                 throw new InvalidRequiredAcksException("acks is " + body.acks() + "; expected -1, 0 or 1");
             }
             Partition partition = resolver.getPartition(topicName, data.index());
-            if (deadlines.validation().isExpired() || request.getAbortion().isDone()) {
+            if (produce.deadline().isExpired() || request.getAbortion().isDone()) {
                 throw new TimeoutException("the request ended before the batch was validated");
             }
             Runnable yieldThread = context.environment().scheduler()::yieldThread;
@@ -179,13 +153,9 @@ record ProduceHandler(BrokerContext context) {
                             : OptionalLong.empty(),
                     request.getSession().requests(),
                     yieldThread);
-            int reservedBytes = reserveAppendBudget(request, batch.getSizeBytes(), deadlines.budget());
-            request.retainFrame();
+            BatchMemory memory = produce.admission().reserveBatch(batch.getSizeBytes(), produce.deadline());
             request.getSession().produceWindow().addBatch(partition);
-            return partition.getWriter().appendBatch(batch, isOldest, reservedBytes, () -> {
-                request.releaseFrame();
-                context.appendBudget().release(reservedBytes);
-            });
+            return partition.getWriter().appendBatch(batch, isOldest, memory);
         } catch (RuntimeException failure) {
             return CompletableFuture.failedFuture(failure);
         }

@@ -36,12 +36,17 @@ public final class PartitionWriter {
     /** How long the batches of former leaders enlarge a producer's state. The Java client stops resending after 2 minutes by default. */
     private static final Duration INHERITED_BATCH_RETENTION = Duration.ofMinutes(5);
 
+    private static final Duration REFUSAL_RETRY_DELAY = Duration.ofMillis(100);
+
+    /** A container that takes no batch for this long is stalled. Its batches then fail, so that their frames delay no other container's. */
+    private static final Duration MAX_REFUSAL_DURATION = Duration.ofSeconds(5);
+
     private final Partition partition;
     private final Clock clock;
     private final SerialExecutor executor;
     private final ProducerCache producerCache;
 
-    /** The batches that wait for the generation or for their producers' states, in arrival order. */
+    /** The batches that wait for the generation, for their producers' states or for room in the container, in arrival order. */
     private final Deque<PendingBatch> queue = new ArrayDeque<>();
 
     private @Nullable Generation generation;
@@ -58,8 +63,7 @@ public final class PartitionWriter {
     private static final class PendingBatch {
         final BatchView batch;
         final boolean isOldest;
-        final int reservedBytes;
-        final Runnable releaseBatch;
+        final BatchMemory memory;
         final CompletableFuture<AppendReceipt> result = new CompletableFuture<>();
 
         @Nullable
@@ -67,11 +71,10 @@ public final class PartitionWriter {
 
         boolean expeditesCommit;
 
-        PendingBatch(BatchView batch, boolean isOldest, int reservedBytes, Runnable releaseBatch) {
-            this.reservedBytes = reservedBytes;
+        PendingBatch(BatchView batch, boolean isOldest, BatchMemory memory) {
             this.batch = batch;
             this.isOldest = isOldest;
-            this.releaseBatch = releaseBatch;
+            this.memory = memory;
         }
     }
 
@@ -100,6 +103,11 @@ public final class PartitionWriter {
         /** Succeeds when all appends so far have committed. */
         CompletableFuture<?> lastAppend = CompletableFuture.allOf();
 
+        /** The consecutive refusals by the container. */
+        int refusalCount;
+
+        boolean isRetryScheduled;
+
         Generation(SegmentAppender appender, StoredProducers storedProducers, Partition.State state) {
             this.appender = appender;
             this.storedProducers = storedProducers;
@@ -119,12 +127,9 @@ public final class PartitionWriter {
      * completes it first, a batch that is still queued is dropped.
      *
      * @param isOldest the result of {@link ProducerRetries#recordArrival}
-     * @param reservedBytes what the caller holds of the append budget for the batch, until {@code releaseBatch}
-     * @param releaseBatch runs once, when the batch's buffer has passed to the container or is no longer needed
      */
-    public CompletableFuture<AppendReceipt> appendBatch(
-            BatchView batch, boolean isOldest, int reservedBytes, Runnable releaseBatch) {
-        var pending = new PendingBatch(batch, isOldest, reservedBytes, releaseBatch);
+    public CompletableFuture<AppendReceipt> appendBatch(BatchView batch, boolean isOldest, BatchMemory memory) {
+        var pending = new PendingBatch(batch, isOldest, memory);
         executor.execute(() -> {
             queue.addLast(pending);
             if (generation == null) {
@@ -155,7 +160,7 @@ public final class PartitionWriter {
 
     private void dropBatch(PendingBatch pending) {
         if (queue.remove(pending)) {
-            pending.releaseBatch.run();
+            pending.memory.releaseBatch();
             if (generation != null) {
                 releaseProducer(generation, pending.producer);
                 applyQueuedBatches();
@@ -249,15 +254,22 @@ public final class PartitionWriter {
     }
 
     private void applyQueuedBatches() {
-        while (generation != null && !queue.isEmpty()) {
+        while (generation != null && !generation.isRetryScheduled && !queue.isEmpty()) {
             PendingBatch pending = queue.getFirst();
             if (pending.producer != null && pending.producer.state == null) {
                 return;
             }
-            queue.removeFirst();
             Generation current = generation;
+            CompletableFuture<AppendReceipt> result;
+            try {
+                result = applyBatch(current, pending);
+            } catch (ContainerException refusal) {
+                scheduleRetry(current, refusal);
+                return;
+            }
+            queue.removeFirst();
             executeAfter(
-                    applyBatch(current, pending),
+                    result,
                     receipt -> {
                         releaseProducer(current, pending.producer);
                         pending.result.complete(receipt);
@@ -269,14 +281,27 @@ public final class PartitionWriter {
                         releaseProducer(current, pending.producer);
                         pending.result.completeExceptionally(failure);
                     });
-            pending.releaseBatch.run();
+            pending.memory.releaseBatch();
             if (pending.expeditesCommit) {
                 partition.getContainer().expediteCommit();
             }
         }
     }
 
-    /** A retry waits for its original. */
+    private void scheduleRetry(Generation current, ContainerException refusal) {
+        if (++current.refusalCount > MAX_REFUSAL_DURATION.dividedBy(REFUSAL_RETRY_DELAY)) {
+            endGeneration(current, refusal);
+            return;
+        }
+        queue.forEach(pending -> pending.memory.recordRefusal());
+        current.isRetryScheduled = true;
+        var _ = executor.schedule(REFUSAL_RETRY_DELAY, () -> {
+            current.isRetryScheduled = false;
+            applyQueuedBatches();
+        });
+    }
+
+    /** A retry waits for its original. Throws as {@link SegmentAppender#appendBytes} does, and has then changed nothing. */
     private CompletableFuture<AppendReceipt> applyBatch(Generation current, PendingBatch pending) {
         BatchView batch = pending.batch;
         ActiveProducer producer = pending.producer;
@@ -284,6 +309,7 @@ public final class PartitionWriter {
                 current.state.tail().endOffset(),
                 batch.hasLogAppendTime() ? batch.getMaxTimestamp() : BatchView.NO_TIMESTAMP);
         List<AttributeUpdate.Put> puts = new ArrayList<>();
+        ProducerState nextState = null;
         if (producer != null) {
             ProducerState state = requireNonNull(producer.state);
             Optional<AppendReceipt> original = state.findOriginal(batch);
@@ -297,12 +323,15 @@ public final class PartitionWriter {
             if (violation.isPresent()) {
                 return confirmRefusal(current, batch.getProducerId(), state, violation.get());
             }
-            producer.state = state.appendBatch(batch, receipt, getInheritedEndOffset(current));
+            nextState = state.appendBatch(batch, receipt, getInheritedEndOffset(current));
             puts.add(new AttributeUpdate.Put(
-                    new AttributeKey(PartitionTail.PRODUCER_NAMESPACE, batch.getProducerId()),
-                    producer.state.encode()));
+                    new AttributeKey(PartitionTail.PRODUCER_NAMESPACE, batch.getProducerId()), nextState.encode()));
         }
-        return submitAppend(current, pending, puts).thenApply(_ -> receipt);
+        CompletableFuture<?> append = submitAppend(current, pending, puts);
+        if (producer != null) {
+            producer.state = nextState;
+        }
+        return append.thenApply(_ -> receipt);
     }
 
     /** Returns 0 once they have expired. The result is at most the end of {@code current}, which a restore can lower. */
@@ -342,7 +371,6 @@ public final class PartitionWriter {
         var next = new Partition.State(
                 previous.segmentId(), previous.startPosition(), tail, origins, /* endProved= */ true);
         batch.assignBaseOffset(previous.tail().endOffset());
-        current.state = next;
         current.lastAppend = current.appender
                 .appendBytes(
                         previous.tail().endPosition(),
@@ -350,9 +378,11 @@ public final class PartitionWriter {
                         batch.index(),
                         batch.getSizeBytes(),
                         batch.computePayloadChecksum(),
-                        pending.reservedBytes,
+                        pending.memory.getReservedBytes(),
                         puts)
                 .thenRun(() -> partition.installState(next));
+        current.state = next;
+        current.refusalCount = 0;
         return current.lastAppend;
     }
 
@@ -367,7 +397,7 @@ public final class PartitionWriter {
         partition.installState(null);
         while (!queue.isEmpty()) {
             PendingBatch pending = queue.removeFirst();
-            pending.releaseBatch.run();
+            pending.memory.releaseBatch();
             if (pending.producer != null && pending.producer.load != null) {
                 pending.producer.load.withdrawIfQueued();
             }

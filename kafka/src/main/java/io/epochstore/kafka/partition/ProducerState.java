@@ -69,7 +69,8 @@ record ProducerState(long epoch, List<StoredBatch> batches) {
         for (StoredBatch batch : batches) {
             ByteUtils.writeVarint(batch.baseSequence() - previous.baseSequence() - previous.recordCount(), output);
             ByteUtils.writeVarint(batch.recordCount(), output);
-            ByteUtils.writeVarlong(batch.receipt().baseOffset() - previous.receipt().baseOffset(), output);
+            ByteUtils.writeVarlong(
+                    batch.receipt().baseOffset() - previous.receipt().baseOffset(), output);
             ByteUtils.writeVarlong(
                     batch.receipt().logAppendTimeMillis() - previous.receipt().logAppendTimeMillis(), output);
             previous = batch;

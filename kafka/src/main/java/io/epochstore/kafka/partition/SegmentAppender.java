@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochstore.core.api.AppendColumns;
 import io.epochstore.core.api.AppendMetadata;
+import io.epochstore.core.api.AppendResults;
 import io.epochstore.core.api.AttributeUpdate;
 import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.WriterKey;
 import io.netty.buffer.ByteBuf;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 
 /**
  * One generation of the writer of a Kafka segment. Its appends have consecutive sequences and expected positions, so one is stored only
@@ -50,6 +54,7 @@ public final class SegmentAppender {
      * Appends {@code sizeBytes} of {@code buffer} from {@code index} on, and borrows it for the call. A success completes on the executor.
      *
      * @param reservedBytes see {@link AppendColumns#setReservedBytes}
+     * @throws ContainerException with {@code OVERLOADED} if the container has no room. The call has then had no effect
      */
     public CompletableFuture<Void> appendBytes(
             long expectedPosition,
@@ -57,9 +62,9 @@ public final class SegmentAppender {
             int index,
             int sizeBytes,
             int crc32c,
-            int reservedBytes,
+            long reservedBytes,
             List<AttributeUpdate.Put> puts) {
-        long sequence = ++lastSequence;
+        long sequence = lastSequence + 1;
         ByteBuf record =
                 Unpooled.wrappedBuffer(new byte[AppendColumns.RECORD_BYTES]).clear();
         AppendColumns.writeRecord(
@@ -76,13 +81,18 @@ public final class SegmentAppender {
         var appends = new AppendColumns(record, 0, 1, buffer, index);
         appends.setReservedBytes(reservedBytes);
         appends.setMetadata(0, new AppendMetadata(AttributeUpdate.ofPuts(puts)));
-        return container
-                .append(appends)
-                .thenAcceptAsync(
-                        results -> {
-                            var _ = results.toOutcomes().getFirst().getOrThrow();
-                            acknowledgedSequence = Math.max(acknowledgedSequence, sequence);
-                        },
-                        executor);
+        CompletableFuture<AppendResults> append = container.append(appends);
+        if (append.state() == Future.State.FAILED
+                && append.exceptionNow() instanceof ContainerException refusal
+                && refusal.getCode() == ErrorCode.OVERLOADED) {
+            throw refusal;
+        }
+        lastSequence = sequence;
+        return append.thenAcceptAsync(
+                results -> {
+                    var _ = results.toOutcomes().getFirst().getOrThrow();
+                    acknowledgedSequence = Math.max(acknowledgedSequence, sequence);
+                },
+                executor);
     }
 }

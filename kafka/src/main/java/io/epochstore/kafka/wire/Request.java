@@ -31,7 +31,6 @@ public final class Request {
     private final RequestPrefix prefix;
     private final Session session;
     private final ByteBuf frame;
-    private final RequestReader reader;
     private final CompletableFuture<Void> abortion = new CompletableFuture<>();
     private final CompletableFuture<Void> disconnection = new CompletableFuture<>();
     private final AtomicInteger frameUseCount = new AtomicInteger(1);
@@ -39,6 +38,9 @@ public final class Request {
     private final AtomicInteger heapUseCount = new AtomicInteger(1);
     private final CompletableFuture<Void> workEnd = new CompletableFuture<>();
     private final Queue<Runnable> releaseActions = new ConcurrentLinkedQueue<>();
+
+    private volatile RequestReader reader;
+    private volatile long heapBytesBeforeBody;
 
     // Guarded by this.
     private long usedHeapBytes;
@@ -69,8 +71,9 @@ public final class Request {
         return session;
     }
 
-    /** Parses the body with the constructor of its message class. Call it once. */
+    /** Parses the body with the constructor of its message class. Call it once, or again after {@link #discardBody}. */
     public <T extends ApiMessage> T parseBody(BiFunction<Readable, Short, T> parser) {
+        heapBytesBeforeBody = getHeapBytes();
         T body = prefix.parseBody(reader, parser);
         if (getApi() == SupportedApi.FETCH) {
             // The frame of a long poll would count as stalled, and any producer that finds the budget full would evict
@@ -78,6 +81,13 @@ public final class Request {
             releaseInitialFrameUse();
         }
         return body;
+    }
+
+    /** Releases the heap of the parsed body, to which the caller must keep no reference. */
+    public void discardBody() {
+        reader = new RequestReader(frame, this::chargeHeap);
+        releaseHeap();
+        chargeHeap(heapBytesBeforeBody);
     }
 
     /** Returns the bytes of a field of the body. They are valid until the handler returns, or while it retains the frame. */
@@ -123,6 +133,10 @@ public final class Request {
             }
             chargedHeapBytes += stepBytes;
         }
+    }
+
+    public synchronized long getHeapBytes() {
+        return usedHeapBytes;
     }
 
     /**

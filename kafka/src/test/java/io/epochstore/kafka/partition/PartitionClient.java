@@ -56,9 +56,7 @@ public final class PartitionClient {
         var batch = new BatchView(Unpooled.wrappedBuffer(createBatch(recordId, value)), 0);
         return environment
                 .scheduler()
-                .await(partition
-                        .getWriter()
-                        .appendBatch(batch, /* isOldest= */ false, /* reservedBytes= */ 0, () -> {}))
+                .await(partition.getWriter().appendBatch(batch, /* isOldest= */ false, () -> {}))
                 .baseOffset();
     }
 

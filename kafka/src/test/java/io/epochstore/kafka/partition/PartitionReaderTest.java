@@ -255,8 +255,7 @@ class PartitionReaderTest {
             ByteBuf buffer = allocator.buffer(bytes.remaining()).writeBytes(bytes);
             scheduler.await(partition
                     .getWriter()
-                    .appendBatch(
-                            new BatchView(buffer, 0), /* isOldest= */ false, /* reservedBytes= */ 0, buffer::release));
+                    .appendBatch(new BatchView(buffer, 0), /* isOldest= */ false, buffer::release));
         }
 
         void assertLookup(int startOffset, long timestamp) {

@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -85,7 +86,8 @@ class PartitionSimulationTest {
             var run = new Run(simulation, environment, 0, 0, 1 << 20, 1 << 20);
             run.createSegment();
             run.takeOverWithoutRefusals();
-            long[] producerIds = environment.random().longs(600, 0, Long.MAX_VALUE).toArray();
+            long[] producerIds =
+                    environment.random().longs(600, 0, Long.MAX_VALUE).toArray();
             for (int index = 0; index < 500; index++) {
                 run.scheduler.await(run.sendBatch(run.partitions.getLast(), producerIds[index], 0));
             }
@@ -190,6 +192,37 @@ class PartitionSimulationTest {
                             .dividedBy(20))
                     .isBetween(Duration.ofMillis(minMillis), Duration.ofMillis(maxMillis));
         });
+    }
+
+    @Test
+    void refusedBatchesWaitForTheContainerUntilItCountsAsStalled() {
+        runOnOneOwner(run -> {
+            var isRefusing = new AtomicBoolean(true);
+            Container refusing = Reflection.newProxy(
+                    Container.class,
+                    (_, method, arguments) -> method.getName().equals("append") && isRefusing.get()
+                            ? refuseAppend(arguments[0])
+                            : method.invoke(run.containers.getLast(), arguments));
+            run.partitions.add(new Partition(
+                    refusing, Run.SEGMENT_NAME, new ListedPartition(), run.environment, run.producerCache, run.loads));
+            List<CompletableFuture<AppendReceipt>> results =
+                    IntStream.range(0, 3).mapToObj(run::sendToOwner).toList();
+
+            run.scheduler.sleep(Duration.ofSeconds(4));
+            isRefusing.set(false);
+
+            assertThat(results)
+                    .map(result -> run.scheduler.await(result).baseOffset())
+                    .containsExactly(0L, 2L, 4L);
+            isRefusing.set(true);
+            assertThatThrownBy(() -> run.scheduler.await(run.sendToOwner(3))).hasMessage("injected");
+            assertThat(run.unreleasedBatchCount).isZero();
+        });
+    }
+
+    private static CompletableFuture<?> refuseAppend(Object appends) {
+        ((AppendColumns) appends).close();
+        return CompletableFuture.failedFuture(new ContainerException(ErrorCode.OVERLOADED, "injected"));
     }
 
     private static void runOnOneOwner(Consumer<Run> scenario) {
@@ -317,7 +350,13 @@ class PartitionSimulationTest {
             Container overloaded = Reflection.newProxy(Container.class, (_, method, arguments) -> {
                 if (method.getName().equals("append") && choices.drawOneIn(25)) {
                     ((AppendColumns) arguments[0]).close();
-                    return CompletableFuture.failedFuture(new ContainerException(ErrorCode.OVERLOADED, "injected"));
+                    // Only a refusal that is known when the call returns is retried.
+                    return scheduler.forkAction("refusal", () -> {
+                        throw new ContainerException(ErrorCode.OVERLOADED, "injected");
+                    });
+                }
+                if (method.getName().equals("append") && choices.drawOneIn(25)) {
+                    return refuseAppend(arguments[0]);
                 }
                 return method.invoke(container, arguments);
             });
@@ -368,7 +407,6 @@ class PartitionSimulationTest {
                     .appendBatch(
                             new BatchView(buffer, 0),
                             /* isOldest= */ false,
-                            /* reservedBytes= */ 0,
                             () -> {
                                 unreleasedBatchCount--;
                                 buffer.release();
