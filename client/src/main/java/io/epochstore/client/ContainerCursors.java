@@ -56,6 +56,10 @@ final class ContainerCursors {
         }
     }
 
+    synchronized int getContainerId() {
+        return fields.getContainerId();
+    }
+
     /** Only for the thread that changes this object. */
     @Nullable
     Cursor findCursor(long segmentId) {

@@ -3,6 +3,7 @@ package io.epochstore.client;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochstore.client.loop.CallbackFuture;
 import io.epochstore.client.loop.EventLoop;
+import io.epochstore.client.read.PrefixCalls;
 import io.epochstore.client.read.SubscriptionStreams;
 import io.epochstore.client.route.RoutingTable;
 import io.epochstore.protocol.v1.ErrorReason;
@@ -47,9 +48,11 @@ final class PrefixConsumer implements PrefixSubscription {
                 * WINDOW_COUNT
                 / Math.max(1, position.getContainers().size());
         long windowBytes = Math.min(configuredBytes, Math.max(MIN_WINDOW_BYTES, sharedBytes));
+        var calls = new PrefixCalls(subscriptions);
         streams = position.getContainers().stream()
                 .map(container -> new PrefixStream(
                         subscriptions,
+                        calls,
                         routes.getRoute(container.getContainerId()),
                         this,
                         new PrefixDelivery(this, container, listener),

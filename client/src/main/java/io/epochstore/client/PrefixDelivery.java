@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import io.epochstore.client.ContainerCursors.Cursor;
+import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.PrefixDiscovery;
 import io.epochstore.protocol.v1.PrefixEvent;
@@ -55,6 +56,19 @@ final class PrefixDelivery {
         if (!consumer.isClosed()) {
             listener.onBatchEnd(consumer);
         }
+    }
+
+    /** Reports an error that concerns no particular segment of the container. */
+    void reportContainerError(ErrorDetail error) {
+        int containerId = cursors.getContainerId();
+        String message = "subscription to prefix '%s' in container %s: %s"
+                .formatted(consumer.getNamePrefix(), containerId, error.getMessage());
+        listener.onError(new DeliveryError(
+                new PrefixSegment(containerId, consumer.getNamePrefix()),
+                0,
+                OptionalLong.empty(),
+                new RequestRefusedException(error.getReason(), message)));
+        listener.onBatchEnd(consumer);
     }
 
     private void deliverDiscovery(PrefixDiscovery discovery) {

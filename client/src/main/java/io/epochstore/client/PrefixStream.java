@@ -1,45 +1,48 @@
 package io.epochstore.client;
 
-import static java.util.Objects.requireNonNull;
-
-import io.epochstore.client.call.Connection;
-import io.epochstore.client.call.NodeCall;
-import io.epochstore.client.frame.PayloadParts;
+import io.epochstore.client.loop.ScheduledTask;
+import io.epochstore.client.read.PrefixCalls;
 import io.epochstore.client.read.SubscriptionStreams;
-import io.epochstore.client.route.ContainerReceipts;
 import io.epochstore.client.route.Destination;
 import io.epochstore.client.route.RoutedOperation;
 import io.epochstore.protocol.ProtocolLimits;
-import io.epochstore.protocol.Receipts;
-import io.epochstore.protocol.ResponseChecksum;
 import io.epochstore.protocol.v1.ErrorDetail;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.PrefixRequest;
 import io.epochstore.protocol.v1.PrefixResponse;
-import io.epochstore.protocol.v1.SegmentServiceGrpc;
 import io.epochstore.protocol.v1.StoredContainerPosition;
+import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls of a prefix subscription to the owners of one container. An attempt waits for the listener to finish the responses of
- * the previous one, and then starts from the position. There is no timeout. Confined to the event loop.
+ * The sessions of a prefix subscription with the owners of one container. An attempt waits for the listener to finish the responses
+ * of the previous one, and then starts from the position. There is no timeout. Confined to the event loop.
  */
 final class PrefixStream extends RoutedOperation {
+    /** The listener learns of a refusal that lasts this long. Shorter ones occur while the segments of many subscriptions are discovered. */
+    private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(5);
+
+    private final PrefixCalls calls;
     private final SubscriptionStreams subscriptions;
     private final PrefixConsumer consumer;
     private final PrefixDelivery delivery;
     private final long windowBytes;
     private @Nullable Attempt attempt;
 
+    /** Not null from a refusal for lack of memory until the next other response. */
+    private @Nullable ScheduledTask refusalTimer;
+
     PrefixStream(
             SubscriptionStreams subscriptions,
+            PrefixCalls calls,
             Destination destination,
             PrefixConsumer consumer,
             PrefixDelivery delivery,
             long windowBytes) {
         super(subscriptions.getDispatcher(), destination);
         this.subscriptions = subscriptions;
+        this.calls = calls;
         this.consumer = consumer;
         this.delivery = delivery;
         this.windowBytes = windowBytes;
@@ -52,6 +55,7 @@ final class PrefixStream extends RoutedOperation {
 
     void stop() {
         finish();
+        endRefusal();
         subscriptions.removeSubscription(this);
     }
 
@@ -62,7 +66,7 @@ final class PrefixStream extends RoutedOperation {
         consumer.dispatchTask(() -> {
             StoredContainerPosition position = delivery.getPosition();
             boolean hasNames = delivery.isStarted();
-            loop.executeInBackground(() -> started.startCall(address, position, hasNames));
+            loop.executeInBackground(() -> started.startSession(address, position, hasNames));
         });
     }
 
@@ -84,33 +88,37 @@ final class PrefixStream extends RoutedOperation {
 
     @Override
     protected void onFailure(RuntimeException failure) {
+        endRefusal();
         subscriptions.removeSubscription(this);
         consumer.fail(failure);
     }
 
-    private final class Attempt implements NodeCall.Handler<PrefixResponse> {
-        private @Nullable NodeCall<PrefixRequest, PrefixResponse> call;
+    private void endRefusal() {
+        if (refusalTimer != null) {
+            refusalTimer.cancel();
+            refusalTimer = null;
+        }
+    }
+
+    private final class Attempt implements PrefixCalls.Receiver {
+        private PrefixCalls.@Nullable Session session;
         private boolean cancelled;
 
         // Confined to the listener's executor.
         private long deliveredBytes;
         private long windowStartBytes;
 
-        void startCall(String address, StoredContainerPosition position, boolean hasNames) {
+        void startSession(String address, StoredContainerPosition position, boolean hasNames) {
             if (cancelled) {
                 return;
             }
-            NodeCall<PrefixRequest, PrefixResponse> started = dispatcher.startCall(
-                    new Connection(address, Connection.PREFIX_INDEX),
-                    SegmentServiceGrpc.getSubscribePrefixMethod(),
-                    this);
-            call = started;
-            started.requestAllResponses();
+            PrefixCalls.Session started = calls.openSession(address, getReceipts(), this);
+            session = started;
             PrefixRequest.Builder request = PrefixRequest.newBuilder();
             ContainerCursors.forEachSegment(position, (segmentId, offset, isSealed) -> {
                 if (request.addSegmentIds(segmentId).addOffsets(offset).getOffsetsCount()
                         == ProtocolLimits.MAX_BATCH_ITEMS) {
-                    started.send(request.build());
+                    started.sendRequest(request);
                     request.clear();
                 }
             });
@@ -121,45 +129,38 @@ final class PrefixStream extends RoutedOperation {
                     .setAtEnd(position.getAtEnd())
                     .setOmitKnown(hasNames)
                     .setReceipt(position.getReceipt());
-            started.send(request.setLimitBytes(windowBytes).build());
+            started.sendRequest(request.setLimitBytes(windowBytes));
         }
 
         void cancel() {
             cancelled = true;
-            if (call != null) {
-                call.cancel();
-                call = null;
+            if (session != null) {
+                session.cancel();
+                session = null;
             }
-        }
-
-        @Override
-        public Optional<ContainerReceipts> findReceipts() {
-            return Optional.of(getReceipts());
-        }
-
-        @Override
-        public boolean isBackground() {
-            return true;
         }
 
         @Override
         public void onResponse(PrefixResponse response) {
-            if (response.hasError()) {
-                handleAttemptError(response.getError());
-            } else if (!isIntact(response)) {
-                requireNonNull(call).abortForChecksum();
-            } else {
-                recordProgress();
-                if (response.hasReceipt()) {
-                    getReceipts().addReceipt(dispatcher, response.getReceipt());
-                }
-                consumer.dispatchTask(() -> deliverResponse(response));
-            }
+            recordProgress();
+            endRefusal();
+            consumer.dispatchTask(() -> deliverResponse(response));
         }
 
         @Override
-        public void onClose(ErrorDetail error) {
+        public void onError(ErrorDetail error) {
+            if (error.getReason() != ErrorReason.OVERLOADED) {
+                endRefusal();
+            } else if (refusalTimer == null) {
+                refusalTimer = loop.schedule(
+                        REFUSAL_TIMEOUT, () -> consumer.dispatchTask(() -> delivery.reportContainerError(error)));
+            }
             handleAttemptError(error);
+        }
+
+        @Override
+        public void onUnsupported() {
+            restartAttempt();
         }
 
         private void deliverResponse(PrefixResponse response) {
@@ -167,21 +168,9 @@ final class PrefixStream extends RoutedOperation {
             deliveredBytes += response.getPayload().size();
             if (2 * (deliveredBytes - windowStartBytes) >= windowBytes) {
                 windowStartBytes = deliveredBytes;
-                PrefixRequest request = PrefixRequest.newBuilder()
-                        .setLimitBytes(deliveredBytes + windowBytes)
-                        .build();
-                loop.execute(() -> Optional.ofNullable(call).ifPresent(current -> current.send(request)));
+                PrefixRequest.Builder request = PrefixRequest.newBuilder().setLimitBytes(deliveredBytes + windowBytes);
+                loop.execute(() -> Optional.ofNullable(session).ifPresent(current -> current.sendRequest(request)));
             }
-        }
-
-        private static boolean isIntact(PrefixResponse response) {
-            int rangeCount = response.getSegmentIdsCount();
-            return response.getOffsetsCount() == rangeCount
-                    && response.getLengthsCount() == rangeCount
-                    && (!response.hasReceipt() || Receipts.isIntact(response.getReceipt()))
-                    && response.getCrc32C()
-                            == PayloadParts.finishChecksum(
-                                    ResponseChecksum.startPrefix(response), response.getPayload());
         }
     }
 }

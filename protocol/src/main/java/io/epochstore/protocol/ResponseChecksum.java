@@ -54,6 +54,9 @@ public final class ResponseChecksum {
             result.addEvent(
                     event.getSegmentId(), event.getOffset(), event.getError().getReasonValue());
         }
+        if (response.getSessionId() != 0) {
+            result.addNumber(response.getSessionId());
+        }
         return result;
     }
 

@@ -56,7 +56,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MethodRuleTest {
     /** These have their receipts in their messages, or return nothing of a container. */
     private static final Set<String> METHODS_WITHOUT_RECEIPT_HEADER =
-            Set.of("Append", "Subscribe", "SubscribePrefix", "Ping");
+            Set.of("Append", "Subscribe", "SubscribePrefix", "SubscribePrefixes", "Ping");
 
     private static final Set<String> MUTATIONS_REFUSED_BY_HOLD =
             Set.of("TruncateSegment", "DeleteSegment", "DiscardSegment");

@@ -14,5 +14,7 @@ public record Connection(String address, int index) {
     public static final int PROBE_INDEX = RANGE_READ_INDEX + 1;
     public static final int APPEND_INDEX = PROBE_INDEX + 1;
     public static final int SUBSCRIPTION_INDEX = APPEND_INDEX + 1;
-    public static final int PREFIX_INDEX = SUBSCRIPTION_INDEX + 1;
+
+    /** Prefix subscriptions also use all higher indexes. */
+    public static final int FIRST_PREFIX_INDEX = SUBSCRIPTION_INDEX + 1;
 }

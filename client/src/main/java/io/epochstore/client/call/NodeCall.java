@@ -194,6 +194,7 @@ public final class NodeCall<Q, R> {
         public void onClose(Status status, Metadata trailers) {
             dispatchEvent(() -> {
                 call = null;
+                handler.onStatus(status.getCode());
                 observer.onStatus(NodeCall.this, status);
             });
         }
@@ -213,6 +214,9 @@ public final class NodeCall<Q, R> {
 
         /** Reports that the call ended, with any status, while the handler still expected responses. */
         void onClose(ErrorDetail error);
+
+        /** Precedes {@link #onClose} if gRPC has ended the call. */
+        default void onStatus(Status.Code code) {}
 
         default void onReady() {}
 

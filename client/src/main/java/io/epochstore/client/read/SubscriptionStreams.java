@@ -32,6 +32,7 @@ public final class SubscriptionStreams {
     private final CallDispatcher dispatcher;
     private final RoutingTable routes;
     private final int windowBytes;
+    private final PrefixConnections prefixConnections;
     private final Map<String, NodeStream> streams = new HashMap<>();
     private final Set<RoutedOperation> activeSubscriptions = new LinkedHashSet<>();
 
@@ -39,6 +40,7 @@ public final class SubscriptionStreams {
         this.routes = routes;
         this.dispatcher = dispatcher;
         this.windowBytes = windowBytes;
+        prefixConnections = new PrefixConnections(dispatcher.getLoop());
     }
 
     public CallDispatcher getDispatcher() {
@@ -60,6 +62,10 @@ public final class SubscriptionStreams {
 
     public void failSubscriptions(RuntimeException cause) {
         List.copyOf(activeSubscriptions).forEach(subscription -> subscription.fail(cause));
+    }
+
+    PrefixConnections getPrefixConnections() {
+        return prefixConnections;
     }
 
     NodeStream getStream(String address) {

@@ -4,6 +4,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** One consumer's subscription to the segments of one container whose names have a prefix. Thread-safe; calls take effect in order. */
 public interface PrefixSession extends AutoCloseable {
+    /** The heap of an idle session that matches no segment, with its listener. {@link PrefixListener#tryResizeState} includes it. */
+    int MIN_STATE_BYTES = 384;
+
     /** Permits one call of {@link PrefixListener#onBatch} with up to {@code maxPayloadBytes}, which is positive. */
     void requestBatch(int maxPayloadBytes);
 

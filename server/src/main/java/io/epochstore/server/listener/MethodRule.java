@@ -86,6 +86,7 @@ public record MethodRule(Subject subject, ImmutableSet<Permission> permissions, 
                         SegmentServiceGrpc.getReadMethod(),
                         SegmentServiceGrpc.getSubscribeMethod(),
                         SegmentServiceGrpc.getSubscribePrefixMethod(),
+                        SegmentServiceGrpc.getSubscribePrefixesMethod(),
                         ProtectionServiceGrpc.getListRecoverableMethod(),
                         ProtectionServiceGrpc.getMeasureUsageMethod());
         ofMutation(Subject.SEGMENTS, WRITE, Audit.NONE)

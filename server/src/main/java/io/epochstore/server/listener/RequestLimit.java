@@ -28,6 +28,8 @@ public record RequestLimit(String methodName, int maxBytes) {
             ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
             SegmentServiceGrpc.getSubscribePrefixMethod().getFullMethodName(),
             ProtocolLimits.MAX_PREFIX_REQUEST_BYTES,
+            SegmentServiceGrpc.getSubscribePrefixesMethod().getFullMethodName(),
+            ProtocolLimits.MAX_PREFIX_REQUEST_BYTES,
             AdminServiceGrpc.getImportMetadataMethod().getFullMethodName(),
             ProtocolLimits.MAX_BATCH_REQUEST_BYTES,
             ProtectionServiceGrpc.getChangeRulesMethod().getFullMethodName(),

@@ -273,6 +273,22 @@ public final class EvictingBudget {
             }
         }
 
+        /**
+         * Charges {@code bytes} that the client holds indefinitely. They evict nothing, since its victim would do the same on its return.
+         * Those of a new subscription leave half of another reserve to the growth of the existing ones.
+         */
+        public boolean tryChargeResident(long bytes, boolean isNew) {
+            long reserveBytes = memory.getCapacityBytes() / RESERVE_DIVISOR;
+            synchronized (EvictingBudget.this) {
+                if (closed) {
+                    return false;
+                }
+                boolean charged = tryAcquire(bytes, memory.getCapacityBytes() - reserveBytes - (isNew ? reserveBytes / 2 : 0));
+                refusalCount.add(charged ? 0 : 1);
+                return charged;
+            }
+        }
+
         /** Charges or releases the difference to {@code totalBytes}. Must not run concurrently with another charge. */
         public boolean tryResize(long totalBytes) {
             long missingBytes = totalBytes - chargedBytes;

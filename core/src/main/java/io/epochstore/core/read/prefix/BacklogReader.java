@@ -7,8 +7,10 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.PrefixBatch.Event;
 import io.epochstore.core.api.PrefixBatch.Kind;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.read.range.ReadGuard;
 import io.epochstore.core.read.range.SegmentReader;
-import io.epochstore.core.read.range.SegmentReaders;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.epoch.OneShotTimer;
 import io.epochstore.runtime.Futures;
@@ -29,10 +31,15 @@ import org.jspecify.annotations.Nullable;
  * epoch's executor.
  *
  * <p>Segments take turns in cyclic order of id, which is their order within packs and log chunks. Each read holds a catch-up
- * permit, and its buffers stay in the read budget until they are delivered.
+ * permit, and its buffers stay in the read budget until they are delivered. A read for which the store is slow leaves the window,
+ * and keeps other reads from waiting for the same object. See {@link SuspectObjects}.
  */
 final class BacklogReader {
+    static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
+    /** The most reads in the window, and the most outside it. */
     private static final int MAX_READ_COUNT = 128;
+
     private static final long MIN_WINDOW_BYTES = 1 << 20;
     private static final long MAX_WINDOW_BYTES = 64 << 20;
 
@@ -42,10 +49,16 @@ final class BacklogReader {
     /** A consumer that takes no loaded bytes for this long loses its read-ahead and its permits. */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
 
-    private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+    private static final Duration TICK = Duration.ofSeconds(1);
 
+    /** A read that waits for its next bytes during this many ticks is slow. */
+    private static final int SLOW_TICKS = 2;
+
+    /** A read fails if it waits for one object this long both before and after the store has answered another request. */
+    private static final int UNANSWERED_TICKS = 30;
+
+    private final PrefixRegistry registry;
     private final EpochContext context;
-    private final SegmentReaders readers;
     private final MemoryBudget permits;
     private final String tenant;
     private final PrefixState state;
@@ -53,6 +66,7 @@ final class BacklogReader {
     private final Runnable onProgress;
     private final OneShotTimer stallTimer;
     private final OneShotTimer retryTimer;
+    private final OneShotTimer tickTimer;
     private final Set<Read> reads = new LinkedHashSet<>();
     private final Queue<Read> loadedReads = new ArrayDeque<>();
     private final Queue<Read> failedReads = new ArrayDeque<>();
@@ -62,17 +76,30 @@ final class BacklogReader {
     private long windowBytes = MIN_WINDOW_BYTES;
 
     private long readBytes;
+    private int slowCount;
 
-    private static final class Read {
+    /** No further read starts while this one waits for its permit, so that the permits bound the heap of the reads. */
+    private @Nullable Read unpermittedRead;
+
+    private final class Read implements ReadGuard {
         final long segmentId;
         final long sizeBytes;
         final long endOffset;
         final SegmentReader reader;
         final CompletableFuture<Void> permit;
         CompletableFuture<?> step = CompletableFuture.allOf();
+        int waitTicks;
+        boolean isSlow;
+        boolean isStoreAnswering;
+
+        /** Also set by the reader's task. */
+        volatile @Nullable ChunkKey probedObject;
 
         @Nullable
         ContainerException failure;
+
+        /** Whether the failure has outlasted the retries of the store, so that the consumer learns even of a retryable one. */
+        boolean isFailurePersistent;
 
         Read(long segmentId, long sizeBytes, long endOffset, SegmentReader reader, CompletableFuture<Void> permit) {
             this.segmentId = segmentId;
@@ -81,19 +108,52 @@ final class BacklogReader {
             this.reader = reader;
             this.permit = permit;
         }
+
+        @Override
+        public boolean isSuspect(ChunkKey object) {
+            return registry.suspects.containsObject(object);
+        }
+
+        @Override
+        public void checkRead(ChunkKey object) {
+            if (!object.equals(probedObject)) {
+                // The bytes have moved since the previous attempt.
+                endProbe(/* isLoaded= */ false);
+            }
+            if (registry.suspects.admitRead(object, segmentId, this)) {
+                probedObject = object;
+            }
+        }
+
+        void endProbe(boolean isLoaded) {
+            ChunkKey object = probedObject;
+            if (object != null) {
+                probedObject = null;
+                registry.suspects.endProbe(object, this, isLoaded);
+            }
+        }
     }
 
     /** {@code onProgress} runs when there may be more to deliver. */
-    BacklogReader(EpochContext context, SegmentReaders readers, String tenant, PrefixState state, Runnable onProgress) {
-        this.context = context;
-        this.readers = readers;
+    BacklogReader(PrefixRegistry registry, String tenant, PrefixState state, Runnable onProgress) {
+        this.registry = registry;
         this.tenant = tenant;
         this.state = state;
         this.onProgress = onProgress;
-        permits = readers.getCatchUpPermits();
+        context = registry.context;
+        permits = registry.readers.getCatchUpPermits();
         cursors = state.cursors;
-        stallTimer = new OneShotTimer(context.executor(), this::dropReads);
+        stallTimer = new OneShotTimer(context.executor(), () -> {
+            dropReads();
+            onProgress.run();
+        });
         retryTimer = new OneShotTimer(context.executor(), this::retryFailedSegments);
+        tickTimer = new OneShotTimer(context.executor(), this::checkWaitingReads);
+    }
+
+    /** Returns whether the cursors have all that a later reader needs. */
+    boolean isIdle() {
+        return reads.isEmpty() && failedReads.isEmpty() && retryIds.isEmpty();
     }
 
     /** Adds loaded bytes until {@code batch} is full. */
@@ -113,7 +173,7 @@ final class BacklogReader {
         }
         if (!loadedReads.isEmpty()) {
             stallTimer.startIfIdle(STALL_TIMEOUT);
-            if (loadedReads.size() == reads.size()) {
+            if (loadedReads.size() == reads.size() - slowCount) {
                 windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes - deliveredBytes);
             }
         } else {
@@ -135,12 +195,13 @@ final class BacklogReader {
         dropReads();
         stallTimer.cancel();
         retryTimer.cancel();
+        tickTimer.cancel();
     }
 
     private boolean tryAdvance(int index, BatchBuilder batch) {
         long offset = cursors.getNextOffset(index);
         if (offset < cursors.getLength(index)) {
-            if (reads.size() == MAX_READ_COUNT || readBytes >= windowBytes) {
+            if (reads.size() - slowCount >= MAX_READ_COUNT || readBytes >= windowBytes || unpermittedRead != null) {
                 return false;
             }
             startRead(index, Math.min(cursors.getLength(index) - offset, windowBytes / MIN_READS_PER_WINDOW));
@@ -168,29 +229,129 @@ final class BacklogReader {
                 segmentId,
                 sizeBytes,
                 offset + sizeBytes,
-                readers.openReader(tenant, segmentId, offset, offset + sizeBytes),
+                registry.readers.openReader(tenant, segmentId, offset, offset + sizeBytes),
                 permits.acquire(tenant, 1));
         cursors.setFlag(index, SegmentCursors.READING);
         reads.add(read);
         readBytes += sizeBytes;
-        Futures.addListener(read.permit, () -> continueRead(read, () -> loadNext(read)));
+        read.reader.setGuard(read);
+        if (read.permit.isDone()) {
+            loadNext(read);
+            return;
+        }
+        unpermittedRead = read;
+        Futures.addListener(read.permit, () -> continueRead(read, () -> {
+            unpermittedRead = null;
+            loadNext(read);
+            onProgress.run();
+        }));
     }
 
     private void loadNext(Read read) {
+        read.waitTicks = 0;
+        read.isStoreAnswering = false;
         read.step = read.reader.loadNext();
+        tickTimer.startIfIdle(TICK);
         Futures.addCallback(
                 read.step,
                 _ -> continueRead(read, () -> {
+                    read.endProbe(/* isLoaded= */ true);
+                    setSlow(read, false);
                     loadedReads.add(read);
                     stallTimer.startIfIdle(STALL_TIMEOUT);
                     onProgress.run();
                 }),
-                cause -> continueRead(read, () -> {
-                    read.failure = context.translateFailure(cause);
-                    releaseRead(read);
-                    failedReads.add(read);
-                    onProgress.run();
-                }));
+                cause -> continueRead(read, () -> handleFailure(read, cause)));
+    }
+
+    private void handleFailure(Read read, Throwable cause) {
+        if (cause instanceof SuspectObjects.DeferredException deferral) {
+            failRead(read, deferral.failure, /* isPersistent= */ true);
+            return;
+        }
+        ContainerException failure = context.translateFailure(cause);
+        ChunkKey object = read.reader.getAwaitedObject();
+        if (cause instanceof CorruptObjectException damage
+                && object != null
+                && object.format().equals(damage.getKey())) {
+            if (damage.isMissing() || damage.isRefused()) {
+                registry.suspects.recordFailure(object, read.segmentId, failure.getCode());
+            } else {
+                // A wrong checksum affects only its block.
+                read.endProbe(/* isLoaded= */ true);
+            }
+        }
+        failRead(read, failure, cause instanceof CorruptObjectException);
+    }
+
+    /** Without a {@code failure}, the read is only repeated later. */
+    private void failRead(Read read, @Nullable ContainerException failure, boolean isPersistent) {
+        releaseRead(read);
+        if (failure == null) {
+            scheduleRetry(read.segmentId);
+        } else {
+            read.failure = failure;
+            read.isFailurePersistent = isPersistent;
+            failedReads.add(read);
+        }
+        onProgress.run();
+    }
+
+    private void checkWaitingReads() {
+        for (Read read : List.copyOf(reads)) {
+            if (!read.step.isDone()) {
+                tickTimer.startIfIdle(TICK);
+                if (++read.waitTicks >= SLOW_TICKS) {
+                    checkSlowRead(read);
+                }
+            }
+        }
+    }
+
+    private void checkSlowRead(Read read) {
+        if (!read.isSlow && slowCount < MAX_READ_COUNT) {
+            setSlow(read, true);
+            // Otherwise, the reads outside the window could take 32 times its memory.
+            windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes / 2);
+            onProgress.run();
+        }
+        ChunkKey object = read.reader.getAwaitedObject();
+        if (object == null) {
+            read.waitTicks = SLOW_TICKS;
+            return;
+        }
+        if (read.probedObject == null && registry.suspects.tryAddProbe(object, read)) {
+            read.probedObject = object;
+        }
+        if (read.waitTicks == UNANSWERED_TICKS) {
+            failOrProbeStore(read, object);
+        }
+    }
+
+    /** An outage of the whole store is no failure of a segment. */
+    private void failOrProbeStore(Read read, ChunkKey object) {
+        if (read.isStoreAnswering) {
+            registry.suspects.recordFailure(object, read.segmentId, ErrorCode.UNAVAILABLE);
+            String message = "object %s has the next bytes, and the store answers other requests but not its GETs"
+                    .formatted(object.format());
+            failRead(read, new ContainerException(ErrorCode.UNAVAILABLE, message), /* isPersistent= */ true);
+            return;
+        }
+        CompletableFuture<?> step = read.step;
+        Futures.addListener(registry.confirmer.confirmOwnership(), () -> continueRead(read, () -> {
+            if (!step.isDone()) {
+                read.isStoreAnswering = true;
+                read.waitTicks = SLOW_TICKS;
+            }
+        }));
+    }
+
+    private void setSlow(Read read, boolean isSlow) {
+        if (read.isSlow != isSlow) {
+            read.isSlow = isSlow;
+            slowCount += isSlow ? 1 : -1;
+            readBytes += isSlow ? -read.sizeBytes : read.sizeBytes;
+        }
     }
 
     private void continueRead(Read read, Runnable action) {
@@ -222,20 +383,21 @@ final class BacklogReader {
             case OFFSET_TRUNCATED -> trySkip(batch, index, failure.getCode(), failure.getOffset(), "truncated");
             case SEGMENT_NOT_FOUND -> trySkip(batch, index, failure.getCode(), cursors.getLength(index), "deleted");
             case NOT_OWNER -> throw failure;
-            case OVERLOADED, UNAVAILABLE -> {
-                scheduleRetry(read.segmentId);
-                yield true;
-            }
-            default -> {
-                if (!cursors.hasFlag(index, SegmentCursors.FAILURE_REPORTED)
-                        && !tryAddEvent(batch, Kind.BLOCKED, index, cursors.getNextOffset(index), failure)) {
-                    yield false;
-                }
-                cursors.setFlag(index, SegmentCursors.FAILURE_REPORTED);
-                scheduleRetry(read.segmentId);
-                yield true;
-            }
+            case OVERLOADED, UNAVAILABLE -> tryRetry(batch, index, read.isFailurePersistent ? failure : null);
+            default -> tryRetry(batch, index, failure);
         };
+    }
+
+    /** Reports {@code failure}, if any, once until the segment continues. */
+    private boolean tryRetry(BatchBuilder batch, int index, @Nullable ContainerException failure) {
+        if (failure != null && !cursors.hasFlag(index, SegmentCursors.FAILURE_REPORTED)) {
+            if (!tryAddEvent(batch, Kind.BLOCKED, index, cursors.getNextOffset(index), failure)) {
+                return false;
+            }
+            cursors.setFlag(index, SegmentCursors.FAILURE_REPORTED);
+        }
+        scheduleRetry(cursors.getId(index));
+        return true;
     }
 
     /** Skips no byte of a queued commit, which may still be in memory. */
@@ -286,8 +448,12 @@ final class BacklogReader {
 
     private void releaseRead(Read read) {
         reads.remove(read);
+        setSlow(read, false);
         readBytes -= read.sizeBytes;
+        unpermittedRead = read.equals(unpermittedRead) ? null : unpermittedRead;
         read.reader.close();
+        // The task can become a probe until it has ended.
+        Futures.addListener(read.step, () -> read.endProbe(/* isLoaded= */ false));
         if (!read.permit.cancel(false)) {
             Futures.addListener(read.step, () -> permits.release(tenant, 1));
         }

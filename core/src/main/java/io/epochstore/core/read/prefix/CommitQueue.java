@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * consumer has, and otherwise leaves the segment to {@link BacklogReader}. It holds no payload. Not thread-safe.
  */
 final class CommitQueue {
-    private final Queue<LiveChunk> chunks = new ArrayDeque<>();
+    private final Queue<LiveChunk> chunks = new ArrayDeque<>(1);
 
     /** How many of the first chunks the loaded state includes. Only their bytes are still of use. */
     private int includedCount;
@@ -24,10 +24,9 @@ final class CommitQueue {
 
     private int sectionIndex;
 
-    /** Restarts the queue at a snapshot with {@code log}, from which the state is then loaded. */
-    void restart(List<LiveChunk> log) {
-        chunks.clear();
-        log.stream().filter(LiveChunk::hasContent).forEach(chunks::add);
+    /** Starts with {@code includedChunks}, which belong to the snapshot from which the state was loaded. */
+    CommitQueue(List<LiveChunk> includedChunks) {
+        chunks.addAll(includedChunks);
         includedCount = chunks.size();
     }
 
@@ -35,8 +34,8 @@ final class CommitQueue {
         chunks.add(chunk);
     }
 
-    int getChunkCount() {
-        return chunks.size();
+    boolean isEmpty() {
+        return chunks.isEmpty();
     }
 
     /** Returns whether bytes of the loaded state may still be delivered from here, which is cheaper than reading them. */

@@ -22,8 +22,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Compares a consumer's position with one snapshot. Blocks; single use. */
+/** Compares a consumer's position with one snapshot, whose rows a {@link PrefixScan} supplies. Blocks; single use. */
 final class PrefixLoader {
     private static final int MAX_CONCURRENT_ROWS = 64;
 
@@ -37,6 +38,8 @@ final class PrefixLoader {
     /** By stored id, the initial start offsets above 0 of the segments that a resumed position lacks. Only a copy has one. */
     private final Map<Long, Long> initialOffsets = new HashMap<>();
 
+    private @Nullable ContainerException rejection;
+
     PrefixLoader(Snapshot snapshot, PrefixStart start, NameScope scope, Lineage lineage, PrefixListener listener) {
         this.snapshot = snapshot;
         this.start = start;
@@ -47,7 +50,7 @@ final class PrefixLoader {
     }
 
     /** Throws {@code INVALID_ARGUMENT} or {@code ACCESS_DENIED} unless a subscription may have {@code start}. */
-    static void checkStart(PrefixStart start, NameScope scope, int containerId) {
+    private void checkStart(int containerId) {
         Rejections.checkNamePart("prefix", start.prefix());
         Rejections.checkAccess(start.prefix(), scope);
         Rejections.checkAtLeast("discoveryMark", start.discoveryMark(), 0);
@@ -63,14 +66,50 @@ final class PrefixLoader {
         }
     }
 
-    PrefixState loadState() {
-        state.updateCharge();
-        // The names table would be shorter, but it has neither the lengths nor the deleted segments.
-        snapshot.tables()
-                .scanSegments(0)
-                .filter(row -> state.matchesName(row.name()))
-                .forEach(this::addRow);
-        snapshot.log().forEach(chunk -> replayHeader(chunk.getHeader()));
+    void beginLoad(int containerId) {
+        runStep(() -> {
+            checkStart(containerId);
+            state.updateCharge();
+        });
+    }
+
+    void offerRow(SegmentRow row) {
+        if (state.matchesName(row.name())) {
+            runStep(() -> addRow(row));
+        }
+    }
+
+    /** Follows the last row. {@code log} is that of the snapshot. */
+    void finishLoad(List<Commit> log) {
+        runStep(() -> applyLogAndPosition(log));
+    }
+
+    /** Returns the error that has ended this load, but not the others of its scan. */
+    @Nullable
+    ContainerException getRejection() {
+        return rejection;
+    }
+
+    PrefixState getState() {
+        return state;
+    }
+
+    private void runStep(Runnable step) {
+        try {
+            if (rejection == null) {
+                step.run();
+            }
+        } catch (ContainerException failure) {
+            rejection = failure;
+        }
+    }
+
+    private void applyLogAndPosition(List<Commit> log) {
+        for (Commit commit : log) {
+            if (state.isAffectedBy(commit)) {
+                replayHeader(commit.chunk().getHeader());
+            }
+        }
         long nextSerial = snapshot.loadCounters().nextSerial();
         state.discoveryMark = lineage.toPublicId(nextSerial * Format.MAX_CONTAINERS);
         for (List<Integer> positionIndexes : Lists.partition(applyKnownOffsets(), MAX_CONCURRENT_ROWS)) {
@@ -85,7 +124,6 @@ final class PrefixLoader {
             }
         }
         state.updateCharge();
-        return state;
     }
 
     /** Until the position is applied, the next offset of a cursor is its segment's start offset. */
@@ -178,7 +216,7 @@ final class PrefixLoader {
                         "segment %d was deleted or has lost its name in a repair, and whether it had bytes from offset %d on is no longer recorded"
                                 .formatted(publicId, offset))
                 : continueFork(publicId, offset);
-        state.absences.add(new PrefixBatch.Event(PrefixBatch.Kind.REMOVED, publicId, offset, Optional.of(error)));
+        state.queueAbsence(new PrefixBatch.Event(PrefixBatch.Kind.REMOVED, publicId, offset, Optional.of(error)));
     }
 
     /** Lets the successor of the outdated {@code publicId} continue after the bytes that both share, and returns the error. */

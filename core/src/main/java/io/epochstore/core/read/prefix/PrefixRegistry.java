@@ -1,15 +1,20 @@
 package io.epochstore.core.read.prefix;
 
 import io.epochstore.core.api.ContainerException;
-import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.PrefixListener;
 import io.epochstore.core.read.range.SegmentReaders;
 import io.epochstore.core.state.epoch.EpochContext;
+import io.epochstore.core.state.epoch.OneShotTimer;
 import io.epochstore.core.state.epoch.OwnershipConfirmer;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.LiveChunk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /** The prefix subscriptions of one epoch. Confined to the epoch's executor. */
@@ -17,12 +22,27 @@ public final class PrefixRegistry {
     /** A scan of cached rows does not yield, so many at once would delay every other virtual thread of the node. */
     private static final int MAX_CONCURRENT_SCANS = 4;
 
-    final MemoryBudget scanPermits = MemoryBudget.createStandalone(MAX_CONCURRENT_SCANS);
+    /** The most subscriptions of one tenant in a scan. */
+    private static final int MAX_TENANT_LOADS = 256;
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+
+    /** Ends a round of retries, so that its cost does not grow with the number of subscriptions. */
+    private static final int MAX_REFUSALS_PER_RETRY = 32;
+
     final EpochContext context;
     final CommittedState state;
     final OwnershipConfirmer confirmer;
     final SegmentReaders readers;
+    final SuspectObjects suspects;
     private final Set<PrefixSubscription> subscriptions = new LinkedHashSet<>();
+    private final Set<PrefixSubscription> unloaded = new LinkedHashSet<>();
+    private final List<PrefixScan> scans = new ArrayList<>();
+
+    /** The subscriptions that were refused the memory for a batch, or the permit for a backlog. */
+    private final SequencedSet<PrefixSubscription> refused = new LinkedHashSet<>();
+
+    private final OneShotTimer retryTimer;
 
     public PrefixRegistry(
             EpochContext context, CommittedState state, OwnershipConfirmer confirmer, SegmentReaders readers) {
@@ -30,6 +50,8 @@ public final class PrefixRegistry {
         this.state = state;
         this.confirmer = confirmer;
         this.readers = readers;
+        suspects = new SuspectObjects(context.environment().clock());
+        retryTimer = new OneShotTimer(context.executor(), this::retryRefused);
     }
 
     /** Returns a subscription, which the caller starts. */
@@ -41,7 +63,11 @@ public final class PrefixRegistry {
 
     /** Must be called for every commit of the epoch, in the task that adds it to the snapshot. */
     public void onCommitted(LiveChunk chunk) {
-        List.copyOf(subscriptions).forEach(subscription -> subscription.onCommitted(chunk));
+        if (!subscriptions.isEmpty()) {
+            var commit = new Commit(chunk);
+            scans.forEach(scan -> scan.onCommitted(commit));
+            List.copyOf(subscriptions).forEach(subscription -> subscription.onCommitted(commit));
+        }
     }
 
     /** Ends every subscription with {@code failure}. */
@@ -49,7 +75,66 @@ public final class PrefixRegistry {
         List.copyOf(subscriptions).forEach(subscription -> subscription.fail(failure));
     }
 
+    void queueLoad(PrefixSubscription subscription) {
+        unloaded.add(subscription);
+        startScans();
+    }
+
+    void endScan(PrefixScan scan) {
+        scans.remove(scan);
+        startScans();
+    }
+
+    void scheduleRetry(PrefixSubscription subscription) {
+        refused.add(subscription);
+        retryTimer.startIfIdle(RETRY_DELAY);
+    }
+
     void removeSubscription(PrefixSubscription subscription) {
         subscriptions.remove(subscription);
+        refused.remove(subscription);
+        if (unloaded.remove(subscription)) {
+            subscription.endLoad();
+        }
+    }
+
+    private void startScans() {
+        while (scans.size() < MAX_CONCURRENT_SCANS && !unloaded.isEmpty()) {
+            var scan = new PrefixScan(this, takeUnloaded());
+            scans.add(scan);
+            scan.start();
+        }
+    }
+
+    /** Returns the first subscription of each tenant, then the second of each, and so on. */
+    private List<PrefixSubscription> takeUnloaded() {
+        Map<String, Integer> countsByTenant = new HashMap<>();
+        List<List<PrefixSubscription>> rounds = new ArrayList<>();
+        for (PrefixSubscription subscription : unloaded) {
+            int round = countsByTenant.merge(subscription.getTenant(), 1, Integer::sum) - 1;
+            if (round < MAX_TENANT_LOADS) {
+                if (round == rounds.size()) {
+                    rounds.add(new ArrayList<>());
+                }
+                rounds.get(round).add(subscription);
+            }
+        }
+        List<PrefixSubscription> taken = rounds.stream().flatMap(List::stream).toList();
+        taken.forEach(unloaded::remove);
+        return taken;
+    }
+
+    /** A subscription that is refused again returns to the end of the queue. */
+    private void retryRefused() {
+        for (int refusalCount = 0, count = refused.size();
+                count > 0 && refusalCount < MAX_REFUSALS_PER_RETRY && !refused.isEmpty();
+                count--) {
+            PrefixSubscription subscription = refused.removeFirst();
+            subscription.deliverBatch();
+            refusalCount += refused.contains(subscription) ? 1 : 0;
+        }
+        if (!refused.isEmpty()) {
+            retryTimer.startIfIdle(RETRY_DELAY);
+        }
     }
 }

@@ -5,6 +5,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.PrefixBatch;
 import io.epochstore.core.api.PrefixListener;
+import io.epochstore.core.api.PrefixSession;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.log.SegmentOperations;
@@ -12,21 +13,19 @@ import io.epochstore.core.format.metadata.Lineage;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** The segments that match one subscription, as of some log position, and what its consumer has received of them. Not thread-safe. */
 final class PrefixState {
-    /** The subscription itself, and its waiting reads. */
-    private static final int FIXED_BYTES = 16 << 10;
-
     private static final int EVENT_BYTES = 320;
 
-    /** The charge changes in steps of this size. */
-    private static final int CHARGE_STEP_BYTES = 16 << 10;
+    /** The charge changes in steps of about this fraction of itself. */
+    private static final int CHARGE_STEP_DIVISOR = 32;
 
     final SegmentCursors cursors = new SegmentCursors();
 
-    /** The events of the ids in the consumer's position that name no segment. They precede all data. */
-    final Queue<PrefixBatch.Event> absences = new ArrayDeque<>();
+    /** The events of the ids in the consumer's position that name no segment. They precede all data. Null if there is none. */
+    private @Nullable Queue<PrefixBatch.Event> absences;
 
     final Lineage lineage;
 
@@ -51,6 +50,25 @@ final class PrefixState {
 
     long getPublicId(int index) {
         return lineage.toPublicId(cursors.getId(index));
+    }
+
+    /** Returns false only if {@code commit}, as the next one, changes nothing of this state. */
+    boolean isAffectedBy(Commit commit) {
+        for (String name : commit.createdNames()) {
+            if (matchesName(name)) {
+                return true;
+            }
+        }
+        LogHeader header = commit.chunk().getHeader();
+        if (cursors.getCount() > 0 && cursors.getCount() >= header.segments().size()) {
+            return true;
+        }
+        for (int index = 0; index < cursors.getCount(); index++) {
+            if (header.findSegment(cursors.getId(index)).isPresent()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Adds the matching segments that {@code header} creates. Must precede {@link #applySection} of its sections. */
@@ -99,10 +117,22 @@ final class PrefixState {
         return true;
     }
 
+    void queueAbsence(PrefixBatch.Event absence) {
+        if (absences == null) {
+            absences = new ArrayDeque<>();
+        }
+        absences.add(absence);
+    }
+
+    boolean hasAbsences() {
+        return absences != null;
+    }
+
     /** Adds absences until {@code batch} is full. It must then take no bytes, which would precede its events. */
     void addAbsences(BatchBuilder batch) {
-        while (!absences.isEmpty() && batch.tryAddEvent(absences.element())) {
+        while (absences != null && batch.tryAddEvent(absences.element())) {
             absences.remove();
+            absences = absences.isEmpty() ? null : absences;
         }
     }
 
@@ -124,8 +154,9 @@ final class PrefixState {
 
     /** Makes the listener's charge cover this state, or throws {@code OVERLOADED}. */
     void updateCharge() {
-        long heapBytes = FIXED_BYTES + cursors.estimateHeapBytes() + (long) EVENT_BYTES * absences.size();
-        long totalBytes = Math.ceilDiv(heapBytes, CHARGE_STEP_BYTES) * CHARGE_STEP_BYTES;
+        long heapBytes = PrefixSession.MIN_STATE_BYTES + cursors.estimateHeapBytes() + (absences == null ? 0 : (long) EVENT_BYTES * absences.size());
+        long stepBytes = Long.highestOneBit(heapBytes) / CHARGE_STEP_DIVISOR;
+        long totalBytes = Math.ceilDiv(heapBytes, stepBytes) * stepBytes;
         if (totalBytes != chargedBytes && !listener.tryResizeState(totalBytes)) {
             throw new ContainerException(
                     ErrorCode.OVERLOADED,

@@ -27,17 +27,22 @@ final class SegmentCursors {
 
     private static final int REMOVED = 1 << 7;
 
-    private static final int MIN_CAPACITY = 16;
+    private static final int ARRAY_COUNT = 5;
     private static final int CURSOR_BYTES = 3 * Long.BYTES + 1 + Integer.BYTES;
-    private static final int ARRAY_HEADER_BYTES = 20;
+    private static final int ARRAY_HEADER_BYTES = 16;
 
-    private long[] ids = new long[MIN_CAPACITY];
-    private long[] nextOffsets = new long[MIN_CAPACITY];
-    private long[] lengths = new long[MIN_CAPACITY];
-    private byte[] flags = new byte[MIN_CAPACITY];
+    // Most subscriptions match no segment of most containers.
+    private static final long[] NO_LONGS = {};
+    private static final byte[] NO_FLAGS = {};
+    private static final byte[] @Nullable [] NO_NAMES = {};
+
+    private long[] ids = NO_LONGS;
+    private long[] nextOffsets = NO_LONGS;
+    private long[] lengths = NO_LONGS;
+    private byte[] flags = NO_FLAGS;
 
     /** The names that the consumer has yet to receive, in UTF-8. */
-    private byte[] @Nullable [] names = new byte[MIN_CAPACITY][];
+    private byte[] @Nullable [] names = NO_NAMES;
 
     private int count;
     private int removedCount;
@@ -54,7 +59,7 @@ final class SegmentCursors {
     }
 
     long estimateHeapBytes() {
-        return (long) ids.length * CURSOR_BYTES + nameBytes;
+        return ids == NO_LONGS ? 0 : ARRAY_COUNT * ARRAY_HEADER_BYTES + (long) ids.length * CURSOR_BYTES + nameBytes;
     }
 
     /** Returns the index of {@code segmentId}, or a negative value. */
@@ -71,7 +76,7 @@ final class SegmentCursors {
         } else {
             index = -index - 1;
             if (count == ids.length) {
-                resize(count + count / 2);
+                resize(count + count / 2 + 1);
             }
             move(index, index + 1, count++ - index);
         }
@@ -109,7 +114,7 @@ final class SegmentCursors {
         removedCount = 0;
         nextPendingIndex = 0;
         firstNameIndex = 0;
-        resize(Math.max(MIN_CAPACITY, count));
+        resize(count);
     }
 
     long getId(int index) {

@@ -36,6 +36,7 @@ final class ExtentResolver {
                     extent.startOffset(),
                     extent.length(),
                     extent.isDamaged() ? extent.length() : ChunkReader.estimateMinFetchBytes(extent.getLocation()),
+                    extent.chunk(),
                     (start, length) -> reader.readRange(extent, start, length)));
             nextOffset = extent.getEndOffset();
         }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.objectstore.scheduler.RequestTag;
@@ -32,7 +33,7 @@ final class ReadAheadQueue {
     private static final int MAX_QUERY_BYTES = 256 << 10;
 
     /** A started read. It is charged to the budget until its bytes are returned or released. */
-    private record Request(int length, int chargedBytes, CompletableFuture<ByteBuf> bytes) {}
+    private record Request(int length, int chargedBytes, @Nullable ChunkKey object, CompletableFuture<ByteBuf> bytes) {}
 
     private final ReadSource source;
     private final String tenant;
@@ -51,6 +52,8 @@ final class ReadAheadQueue {
     private long returnedOffset;
     private long requestedOffset;
     private long windowBytes;
+    private ReadGuard guard = ReadGuard.NONE;
+    private volatile @Nullable ChunkKey awaitedObject;
 
     ReadAheadQueue(
             ReadSource source,
@@ -80,6 +83,16 @@ final class ReadAheadQueue {
         windowBytes = settings.requestSizeBytes();
     }
 
+    void setGuard(ReadGuard newGuard) {
+        guard = newGuard;
+    }
+
+    /** Thread-safe. */
+    @Nullable
+    ChunkKey getAwaitedObject() {
+        return awaitedObject;
+    }
+
     long getReturnedOffset() {
         return returnedOffset;
     }
@@ -96,6 +109,7 @@ final class ReadAheadQueue {
             return false;
         }
         var _ = source.rereadOnFailure(this::awaitHead);
+        awaitedObject = null;
         return true;
     }
 
@@ -103,6 +117,7 @@ final class ReadAheadQueue {
         try {
             fillWindow();
             adaptWindow();
+            awaitedObject = requests.element().object();
             return scheduler.await(requests.element().bytes());
         } catch (CorruptObjectException failure) {
             // The bytes may have moved, so the next attempt resolves them again.
@@ -178,15 +193,21 @@ final class ReadAheadQueue {
                     (int) Math.min(Math.min(fragment.getEndOffset(), endOffset) - offset, settings.requestSizeBytes());
             int chargedBytes = Math.clamp(
                     Math.max(fragment.minBufferBytes(), MIN_CHARGE_BYTES), length, settings.requestSizeBytes());
+            ChunkKey object = fragment.object();
             if (requests.isEmpty()) {
+                if (object != null) {
+                    guard.checkRead(object);
+                }
                 budget.acquireBlocking(tenant, chargedBytes, scheduler);
             } else if (offset + length - returnedOffset > windowBytes
+                    || (object != null && guard.isSuspect(object))
                     || !budget.tryAcquire(tenant, chargedBytes, MemoryBudget.Urgency.SPECULATIVE)) {
                 return;
             }
             requests.add(new Request(
                     length,
                     chargedBytes,
+                    object,
                     scheduler.fork(
                             "fragment-read",
                             () -> requestScope.callBound(

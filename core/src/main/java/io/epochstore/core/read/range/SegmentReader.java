@@ -3,6 +3,7 @@ package io.epochstore.core.read.range;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import java.util.Optional;
@@ -33,6 +34,16 @@ public final class SegmentReader implements AutoCloseable {
             ReadResources resources) {
         this.scheduler = scheduler;
         queue = new ReadAheadQueue(source, tenant, segmentId, startOffset, endOffset, scheduler, resources);
+    }
+
+    /** Must precede the first read. */
+    public void setGuard(ReadGuard guard) {
+        queue.setGuard(guard);
+    }
+
+    /** Returns the object whose bytes the outstanding or failed call has awaited, or null if it has awaited none yet. */
+    public @Nullable ChunkKey getAwaitedObject() {
+        return queue.getAwaitedObject();
     }
 
     /**

@@ -32,6 +32,10 @@ public final class SegmentReaders {
         return resources.catchUpPermits;
     }
 
+    public MemoryBudget getBacklogPermits() {
+        return resources.backlogPermits;
+    }
+
     /** Returns whether any reader of the node waits for a catch-up permit or for memory. */
     public boolean hasWaitingReaders() {
         return resources.catchUpPermits.hasWaiters() || resources.budget.hasWaiters();

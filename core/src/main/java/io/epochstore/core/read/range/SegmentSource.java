@@ -95,6 +95,7 @@ final class SegmentSource implements ReadSource {
                                     startOffset,
                                     runBytes,
                                     runBytes,
+                                    first.chunk().getHeader().key(),
                                     (start, length) -> readLog(first.chunk(), first.operations(), start, length)));
         }
         return fragments;

@@ -13,7 +13,7 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.stub.ServerCalls;
 import java.util.List;
 
-/** Binds {@code Read}, {@code Subscribe} and {@code SubscribePrefix}, with a response marshaller that keeps the payloads off the heap. */
+/** Binds {@code Read} and the methods for subscriptions, with a response marshaller that keeps the payloads off the heap. */
 public final class ReadMethods {
 
     private final RequestRouter router;
@@ -42,18 +42,22 @@ public final class ReadMethods {
                 new RangeReadCall(CallContext.capture(), router, scheduler, request, responses).start();
         ServerCalls.BidiStreamingMethod<SubscribeRequest, PayloadResponse> subscribe = responses ->
                 new SubscribeCall(CallContext.capture(), router, limiter, scheduler.newSerialExecutor(), responses);
-        ServerCalls.BidiStreamingMethod<PrefixRequest, PayloadResponse> subscribePrefix =
-                responses -> new SubscribePrefixCall(CallContext.capture(), router, responses);
         return List.of(
-                ServerMethodDefinition.create(
-                        replaceResponseMarshaller(SegmentServiceGrpc.getSubscribePrefixMethod()),
-                        ServerCalls.asyncBidiStreamingCall(subscribePrefix)),
+                definePrefixMethod(SegmentServiceGrpc.getSubscribePrefixMethod(), /* isMultiplexed= */ false),
+                definePrefixMethod(SegmentServiceGrpc.getSubscribePrefixesMethod(), /* isMultiplexed= */ true),
                 ServerMethodDefinition.create(
                         replaceResponseMarshaller(SegmentServiceGrpc.getReadMethod()),
                         ServerCalls.asyncServerStreamingCall(read)),
                 ServerMethodDefinition.create(
                         replaceResponseMarshaller(SegmentServiceGrpc.getSubscribeMethod()),
                         ServerCalls.asyncBidiStreamingCall(subscribe)));
+    }
+
+    private ServerMethodDefinition<?, ?> definePrefixMethod(MethodDescriptor<PrefixRequest, ?> method, boolean isMultiplexed) {
+        return ServerMethodDefinition.create(
+                replaceResponseMarshaller(method),
+                ServerCalls.asyncBidiStreamingCall(
+                        responses -> new SubscribePrefixCall(CallContext.capture(), router, responses, isMultiplexed)));
     }
 
     private static <Q> MethodDescriptor<Q, PayloadResponse> replaceResponseMarshaller(

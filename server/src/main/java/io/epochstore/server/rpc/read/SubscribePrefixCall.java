@@ -2,10 +2,9 @@ package io.epochstore.server.rpc.read;
 
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.epochstore.core.api.CommitReceipt;
 import io.epochstore.core.api.Container;
-import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.PrefixBatch;
-import io.epochstore.core.api.PrefixListener;
 import io.epochstore.core.api.PrefixSession;
 import io.epochstore.core.api.PrefixStart;
 import io.epochstore.protocol.ProtocolLimits;
@@ -14,7 +13,6 @@ import io.epochstore.protocol.v1.PrefixEvent;
 import io.epochstore.protocol.v1.PrefixRequest;
 import io.epochstore.protocol.v1.PrefixResponse;
 import io.epochstore.protocol.v1.PrefixSubscriptionStart;
-import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.RequestException;
 import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;
@@ -24,59 +22,62 @@ import io.epochstore.server.rpc.call.RequestRouter;
 import io.epochstore.server.rpc.call.ResponseStream;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One {@code SubscribePrefix} call. It asks for a batch whenever the previous one is sent and the client's limit allows. Thread-safe. */
+/**
+ * One {@code SubscribePrefixes} call, or a {@code SubscribePrefix} call, which has only the session 0 and ends with it. Thread-safe. A
+ * session's monitor is never acquired under that of the call.
+ */
 final class SubscribePrefixCall implements StreamObserver<PrefixRequest> {
     /** An id and an offset of the position, in arrays that grow by half. */
     private static final int POSITION_ITEM_BYTES = 24;
 
-    /** The task that loads the subscription. */
-    private static final int WORK_BYTES = 8 << 10;
+    private static final int STRING_OVERHEAD_BYTES = 40;
 
+    final EvictingBudget.Account sendAccount;
     private final RequestRouter router;
     private final CallMemory memory;
     private final EvictingBudget.Account stateAccount;
-    private final EvictingBudget.Account sendAccount;
     private final Optional<CallReceipts> receipts;
     private final ResponseStream<PayloadResponse> responses;
+    private final boolean isMultiplexed;
 
-    /** Null after the start. Confined to the callbacks for requests. */
-    private @Nullable PositionBuilder position = new PositionBuilder();
-
-    private volatile int containerId;
-
-    @GuardedBy("this")
-    private @Nullable PrefixSession session;
-
-    @GuardedBy("this")
-    private long limitBytes;
+    // Confined to the callbacks for requests.
+    private int lastSessionId = -1;
+    /** The position of {@link #lastSessionId} until its start. */
+    private @Nullable PositionBuilder position;
+    /** The sessions with the first prefix share one copy of it. */
+    private @Nullable String firstPrefix;
 
     @GuardedBy("this")
-    private long sentBytes;
+    private final Map<Integer, PrefixCallSession> sessions = new HashMap<>();
 
-    /** Whether a batch is requested, or is being sent. */
+    /** A load can outlive the call, so no eviction or termination releases the state's charge while there is one. */
     @GuardedBy("this")
-    private boolean isBatchPending;
+    private int loadCount;
 
     private static final class PositionBuilder {
         final ImmutableLongArray.Builder segmentIds = ImmutableLongArray.builder();
         final ImmutableLongArray.Builder offsets = ImmutableLongArray.builder();
         long sizeBytes;
+        long limitBytes;
     }
 
-    SubscribePrefixCall(CallContext call, RequestRouter router, StreamObserver<PayloadResponse> observer) {
+    SubscribePrefixCall(
+            CallContext call, RequestRouter router, StreamObserver<PayloadResponse> observer, boolean isMultiplexed) {
         this.router = router.restrictToCaller(call);
+        this.isMultiplexed = isMultiplexed;
         this.memory = call.getMemory();
         this.stateAccount = memory.openStateAccount();
         this.sendAccount = memory.openDeliveryAccount();
         this.receipts = call.receipts();
         responses = new ResponseStream<>(call, observer, ResponseStream.READY_WHEN_EMPTY);
-        responses.addTerminationListener(stateAccount::close);
+        responses.addTerminationListener(this::endSessions);
         responses.addCloseListener(sendAccount::close);
     }
 
@@ -85,31 +86,92 @@ final class SubscribePrefixCall implements StreamObserver<PrefixRequest> {
         if (responses.isTerminated()) {
             return;
         }
-        try {
-            applyPosition(request);
-        } catch (RequestException failure) {
-            failCall(failure);
-            return;
+        int sessionId = request.getSessionId();
+        if (isMultiplexed ? sessionId <= 0 : sessionId != 0) {
+            refuseCall("session_id %d must be %s".formatted(sessionId, isMultiplexed ? "positive" : "0"));
+        } else if (sessionId > lastSessionId && position != null) {
+            refuseCall("session %d precedes the start of session %d".formatted(sessionId, lastSessionId));
+        } else {
+            if (sessionId > lastSessionId) {
+                lastSessionId = sessionId;
+                position = new PositionBuilder();
+            }
+            applyRequest(sessionId == lastSessionId ? position : null, request);
         }
-        synchronized (this) {
-            limitBytes = Math.max(limitBytes, request.getLimitBytes());
-        }
-        requestBatch();
     }
 
     @Override
     public void onError(Throwable cancellation) {
-        // The termination listeners end the session.
+        // The termination listeners end the sessions.
     }
 
     @Override
     public void onCompleted() {
-        if (position != null) {
-            failCall(new RequestException(ErrorReason.INVALID_ARGUMENT, "no request has the field start"));
+        if (position != null || lastSessionId < 0) {
+            refuseCall("no request has the field start");
         }
     }
 
-    private void applyPosition(PrefixRequest request) {
+    boolean tryGrowState(long bytes) {
+        return stateAccount.tryChargeResident(bytes, /* isNew= */ false);
+    }
+
+    void releaseState(long bytes) {
+        if (bytes > 0) {
+            stateAccount.release(bytes);
+        }
+    }
+
+    synchronized void endLoad() {
+        loadCount--;
+        updateStateAccount();
+    }
+
+    void failSession(PrefixCallSession session, Throwable failure) {
+        if (tryEndSession(session)) {
+            sendError(session.sessionId, session.containerId, failure);
+        }
+    }
+
+    /** A defect of the transport must not stop the container on whose executor it occurs. */
+    void sendBatch(PrefixCallSession session, PrefixBatch batch, Runnable onSent) {
+        try {
+            PrefixResponse.Builder response = toResponse(session.containerId, batch).setSessionId(session.sessionId);
+            CallReceipts.issueReceipt(session.containerId, session.container).ifPresent(response::setReceipt);
+            responses.sendResponse(PayloadResponse.ofPrefix(response, batch.payload()));
+            responses.runWhenReady(onSent);
+        } catch (RuntimeException defect) {
+            responses.finishCall(Status.INTERNAL.withDescription(defect.toString()));
+        }
+    }
+
+    /** {@code known} is null unless the request's session has yet to start. */
+    private void applyRequest(@Nullable PositionBuilder known, PrefixRequest request) {
+        if (known != null) {
+            try {
+                applyPosition(known, request);
+            } catch (RequestException failure) {
+                dropPosition(known);
+                sendError(request.getSessionId(), request.getStart().getContainerId(), failure);
+            }
+        }
+        PrefixCallSession session = findSession(request.getSessionId());
+        if (session == null) {
+            if (known != null) {
+                known.limitBytes = Math.max(known.limitBytes, request.getLimitBytes());
+            }
+        } else if (request.getCancel()) {
+            var _ = tryEndSession(session);
+        } else if (known == null && (request.hasStart() || request.getSegmentIdsCount() + request.getOffsetsCount() > 0)) {
+            failSession(
+                    session,
+                    new RequestException(ErrorReason.INVALID_ARGUMENT, "a request after start may only have limit_bytes"));
+        } else {
+            session.raiseLimit(Math.max(request.getLimitBytes(), known == null ? 0 : known.limitBytes));
+        }
+    }
+
+    private void applyPosition(PositionBuilder known, PrefixRequest request) {
         int count = request.getSegmentIdsCount();
         if (count != request.getOffsetsCount() || count > ProtocolLimits.MAX_BATCH_ITEMS) {
             throw new RequestException(
@@ -117,89 +179,121 @@ final class SubscribePrefixCall implements StreamObserver<PrefixRequest> {
                     "a request has %d segment_ids and %d offsets, but needs equally many, and at most %d"
                             .formatted(count, request.getOffsetsCount(), ProtocolLimits.MAX_BATCH_ITEMS));
         }
-        if (count == 0 && !request.hasStart()) {
+        if (request.getCancel()) {
+            dropPosition(known);
             return;
         }
-        PositionBuilder current = position;
-        if (current == null) {
-            throw new RequestException(ErrorReason.INVALID_ARGUMENT, "a request after start may only have limit_bytes");
-        }
-        current.sizeBytes += (long) count * POSITION_ITEM_BYTES;
-        if (!stateAccount.tryResize(current.sizeBytes)) {
-            throw new RequestException(ErrorReason.OVERLOADED, memory.describeRefusal());
-        }
+        chargeStart((long) count * POSITION_ITEM_BYTES);
+        known.sizeBytes += (long) count * POSITION_ITEM_BYTES;
         for (int index = 0; index < count; index++) {
-            current.segmentIds.add(request.getSegmentIds(index));
-            current.offsets.add(request.getOffsets(index));
+            known.segmentIds.add(request.getSegmentIds(index));
+            known.offsets.add(request.getOffsets(index));
         }
         if (request.hasStart()) {
+            startSession(request.getSessionId(), request.getStart(), known);
             position = null;
-            startSubscription(request.getStart(), current);
         }
     }
 
-    /** The load may outlive the call, so the position moves to a charge that no eviction releases. */
-    private void startSubscription(PrefixSubscriptionStart request, PositionBuilder known) {
-        containerId = request.getContainerId();
-        Container container = router.getContainer(containerId).withTenant(memory.getTenant());
-        long workBytes = WORK_BYTES + known.sizeBytes;
-        stateAccount.releaseAll();
-        if (!memory.tryChargeWork(workBytes)) {
+    private void dropPosition(PositionBuilder known) {
+        position = null;
+        releaseState(known.sizeBytes);
+    }
+
+    private void chargeStart(long bytes) {
+        if (bytes > 0 && !stateAccount.tryChargeResident(bytes, /* isNew= */ true)) {
             throw new RequestException(ErrorReason.OVERLOADED, memory.describeRefusal());
         }
+    }
+
+    private void startSession(int sessionId, PrefixSubscriptionStart request, PositionBuilder known) {
+        int containerId = request.getContainerId();
+        Container container = router.getContainer(containerId).withTenant(memory.getTenant());
+        String prefix = request.getNamePrefix();
+        if (firstPrefix == null && prefix.length() <= ProtocolLimits.MAX_NAME_BYTES) {
+            firstPrefix = prefix;
+        }
+        String sharedPrefix = prefix.equals(firstPrefix) ? firstPrefix : null;
+        int prefixBytes = sharedPrefix == null ? STRING_OVERHEAD_BYTES + Character.BYTES * prefix.length() : 0;
+        int positionBytes = Math.toIntExact(known.sizeBytes);
+        chargeStart(PrefixSession.MIN_STATE_BYTES + prefixBytes);
         var start = new PrefixStart(
-                request.getNamePrefix(),
+                sharedPrefix == null ? prefix : sharedPrefix,
                 known.segmentIds.build(),
                 known.offsets.build(),
                 request.getDiscoveryMark(),
                 request.getAtEnd(),
                 request.getOmitKnown());
-        CompletableFuture<Void> loaded = container
+        var session = new PrefixCallSession(this, sessionId, containerId, container, prefixBytes + positionBytes);
+        synchronized (this) {
+            sessions.put(sessionId, session);
+            loadCount++;
+            updateStateAccount();
+        }
+        if (responses.isTerminated()) {
+            endSessions();
+        }
+        session.start(verifyReceipts(containerId, container, request), start, positionBytes);
+    }
+
+    private CompletableFuture<Void> verifyReceipts(int containerId, Container container, PrefixSubscriptionStart request) {
+        List<CommitReceipt> clientReceipts = CallReceipts.selectReceipts(containerId, request.getClientReceiptsList());
+        return container
                 .verifyReceipts(
                         CallReceipts.selectReceipts(containerId, List.of(request.getReceipt())),
                         /* forMutation= */ false)
+                .thenCompose(_ -> container.verifyReceipts(clientReceipts, /* forMutation= */ false))
                 .thenCompose(_ -> receipts.map(presented -> presented.verifyAgainst(containerId, container))
-                        .orElseGet(CompletableFuture::allOf))
-                .thenCompose(_ -> openSession(container, start));
-        Futures.addListener(loaded, () -> memory.releaseWork(workBytes));
-        Futures.addCallback(loaded, _ -> {}, this::failCall);
+                        .orElseGet(CompletableFuture::allOf));
     }
 
-    private CompletableFuture<Void> openSession(Container container, PrefixStart start) {
-        PrefixSession opened = container.openPrefixSession(start, new Listener(container));
-        responses.addTerminationListener(opened::close);
+    private synchronized @Nullable PrefixCallSession findSession(int sessionId) {
+        return sessions.get(sessionId);
+    }
+
+    private boolean tryEndSession(PrefixCallSession session) {
         synchronized (this) {
-            session = opened;
+            sessions.remove(session.sessionId);
         }
-        requestBatch();
-        return opened.whenLoaded();
+        return session.tryEnd();
     }
 
-    private synchronized void requestBatch() {
-        if (session != null && !isBatchPending && sentBytes < limitBytes) {
-            isBatchPending = true;
-            session.requestBatch((int) Math.min(limitBytes - sentBytes, ProtocolLimits.MAX_PREFIX_PAYLOAD_BYTES));
-        }
-    }
-
-    private void finishBatch(long payloadBytes) {
-        sendAccount.releaseAll();
+    private void endSessions() {
+        List<PrefixCallSession> ended;
         synchronized (this) {
-            sentBytes += payloadBytes;
-            isBatchPending = false;
+            ended = List.copyOf(sessions.values());
+            sessions.clear();
+            updateStateAccount();
         }
-        requestBatch();
+        ended.forEach(PrefixCallSession::tryEnd);
     }
 
-    private void failCall(Throwable failure) {
-        PrefixResponse response = PrefixResponse.newBuilder()
-                .setError(router.toError(containerId, failure))
-                .build();
-        responses.sendResponse(new PayloadResponse(response, PrefixResponse.PAYLOAD_FIELD_NUMBER, List.of()));
-        responses.finishCall(Status.OK);
+    @GuardedBy("this")
+    private void updateStateAccount() {
+        stateAccount.setEvictable(loadCount == 0);
+        if (loadCount == 0 && responses.isTerminated()) {
+            stateAccount.close();
+        }
     }
 
-    private PrefixResponse.Builder toResponse(PrefixBatch batch) {
+    private void refuseCall(String message) {
+        if (isMultiplexed) {
+            responses.finishCall(Status.INVALID_ARGUMENT.withDescription(message));
+        } else {
+            sendError(0, 0, new RequestException(ErrorReason.INVALID_ARGUMENT, message));
+        }
+    }
+
+    private void sendError(int sessionId, int containerId, Throwable failure) {
+        responses.sendResponse(PayloadResponse.ofPrefix(
+                PrefixResponse.newBuilder().setSessionId(sessionId).setError(router.toError(containerId, failure)),
+                List.of()));
+        if (!isMultiplexed) {
+            responses.finishCall(Status.OK);
+        }
+    }
+
+    private PrefixResponse.Builder toResponse(int containerId, PrefixBatch batch) {
         PrefixResponse.Builder response = PrefixResponse.newBuilder().setDiscoveryMark(batch.discoveryMark());
         for (PrefixBatch.Discovery discovery : batch.discoveries()) {
             response.addDiscoveriesBuilder()
@@ -227,43 +321,5 @@ final class SubscribePrefixCall implements StreamObserver<PrefixRequest> {
             case SKIPPED -> PrefixEvent.Kind.SKIPPED;
             case BLOCKED -> PrefixEvent.Kind.BLOCKED;
         };
-    }
-
-    private final class Listener implements PrefixListener {
-        private final Container container;
-
-        Listener(Container container) {
-            this.container = container;
-        }
-
-        @Override
-        public boolean tryResizeState(long totalBytes) {
-            return stateAccount.tryResize(totalBytes);
-        }
-
-        @Override
-        public boolean tryChargeBatch(int bytes) {
-            return sendAccount.tryCharge(bytes);
-        }
-
-        /** A defect of the transport must not stop the container on whose executor it occurs. */
-        @Override
-        public void onBatch(PrefixBatch batch) {
-            long payloadBytes =
-                    batch.payload().stream().mapToLong(ByteBuf::readableBytes).sum();
-            try {
-                PrefixResponse.Builder response = toResponse(batch);
-                CallReceipts.issueReceipt(containerId, container).ifPresent(response::setReceipt);
-                responses.sendResponse(PayloadResponse.ofPrefix(response, batch.payload()));
-                responses.runWhenReady(() -> finishBatch(payloadBytes));
-            } catch (RuntimeException defect) {
-                responses.finishCall(Status.INTERNAL.withDescription(defect.toString()));
-            }
-        }
-
-        @Override
-        public void onFailure(ContainerException failure) {
-            failCall(failure);
-        }
     }
 }
