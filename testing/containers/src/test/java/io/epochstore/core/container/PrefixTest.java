@@ -21,6 +21,7 @@ import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.history.IdRenewal;
 import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.simulator.StoreFault;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +35,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Subscriptions to a prefix in one container. */
@@ -286,6 +288,68 @@ class PrefixTest {
                             "t/damaged: BLOCKED 0 DATA_CORRUPTED");
             cluster.getObjects().put(key, original);
             assertThat(consumer.receive()).containsExactly("t/damaged: 0 first");
+        });
+    }
+
+    /** The pack has the first bytes of more segments than a subscription reads at once, and they precede the intact one. */
+    @ParameterizedTest
+    @CsvSource({"FAILING, UNAVAILABLE, 2", "HANGING, UNAVAILABLE, 4", "ABSENT, UNAVAILABLE, 1"})
+    void unreadablePackBlocksOnlyItsSegments(String fault, ErrorCode expectedCode, int reportRoundCount) {
+        int segmentCount = 600;
+        runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
+            Container first = cluster.openContainer("a");
+            List<Writer> writers = IntStream.range(0, segmentCount)
+                    .mapToObj(index -> cluster.createSegment(first, "t/" + index))
+                    .toList();
+            cluster.await(first.append(
+                    writers.stream()
+                            .map(writer -> writer.newAppend(1, "x".repeat(4000)))
+                            .toList(),
+                    () -> {}));
+            cluster.await(first.checkpointNow());
+            List<String> packKeys = cluster.findKeys("/pack/");
+            createWithText(cluster, first, "t/intact", "second");
+            cluster.await(first.checkpointNow());
+            first.close();
+            var release = new CompletableFuture<Void>();
+            cluster.injectFault(request -> packKeys.contains(request.key()) && !release.isDone(), switch (fault) {
+                case "FAILING" -> new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT);
+                case "HANGING" -> new StoreFault.Hold(release);
+                default -> new StoreFault.ReportAbsent();
+            });
+            var consumer = new Consumer(cluster, "t/").connect(cluster.openContainer("b"));
+
+            List<String> events = new ArrayList<>(consumer.receive());
+            assertThat(events).contains("t/intact: 0 second");
+            IntStream.range(1, reportRoundCount).forEach(_ -> events.addAll(consumer.receive()));
+            assertThat(events)
+                    .filteredOn(event -> event.endsWith("BLOCKED 0 " + expectedCode))
+                    .hasSize(segmentCount)
+                    .doesNotHaveDuplicates();
+
+            release.complete(null);
+            consumer.receive();
+            assertThat(writers).allMatch(writer -> consumer.offsets.get(writer.segmentId()) == 4000);
+        });
+    }
+
+    @Test
+    void outageOfTheStoreIsNoErrorOfASegment() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            createWithText(cluster, container, "t/1", "first");
+            cluster.await(container.checkpointNow());
+            var consumer = new Consumer(cluster, "t/").connect(container);
+            cluster.await(consumer.session.whenLoaded());
+            var release = new CompletableFuture<Void>();
+            cluster.injectFault(_ -> true, new StoreFault.Hold(release));
+            List<String> events = new ArrayList<>();
+
+            IntStream.range(0, 5).forEach(_ -> events.addAll(consumer.receive()));
+            assertThat(events).containsExactly("t/1: from 0");
+            release.complete(null);
+
+            assertThat(consumer.receive()).containsExactly("t/1: 0 first");
         });
     }
 
