@@ -283,7 +283,8 @@ public final class EvictingBudget {
                 if (closed) {
                     return false;
                 }
-                boolean charged = tryAcquire(bytes, memory.getCapacityBytes() - reserveBytes - (isNew ? reserveBytes / 2 : 0));
+                boolean charged =
+                        tryAcquire(bytes, memory.getCapacityBytes() - reserveBytes - (isNew ? reserveBytes / 2 : 0));
                 refusalCount.add(charged ? 0 : 1);
                 return charged;
             }

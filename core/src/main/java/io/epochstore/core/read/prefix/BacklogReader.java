@@ -240,11 +240,13 @@ final class BacklogReader {
             return;
         }
         unpermittedRead = read;
-        Futures.addListener(read.permit, () -> continueRead(read, () -> {
-            unpermittedRead = null;
-            loadNext(read);
-            onProgress.run();
-        }));
+        Futures.addListener(
+                read.permit,
+                () -> continueRead(read, () -> {
+                    unpermittedRead = null;
+                    loadNext(read);
+                    onProgress.run();
+                }));
     }
 
     private void loadNext(Read read) {
@@ -338,12 +340,14 @@ final class BacklogReader {
             return;
         }
         CompletableFuture<?> step = read.step;
-        Futures.addListener(registry.confirmer.confirmOwnership(), () -> continueRead(read, () -> {
-            if (!step.isDone()) {
-                read.isStoreAnswering = true;
-                read.waitTicks = SLOW_TICKS;
-            }
-        }));
+        Futures.addListener(
+                registry.confirmer.confirmOwnership(),
+                () -> continueRead(read, () -> {
+                    if (!step.isDone()) {
+                        read.isStoreAnswering = true;
+                        read.waitTicks = SLOW_TICKS;
+                    }
+                }));
     }
 
     private void setSlow(Read read, boolean isSlow) {

@@ -154,7 +154,9 @@ final class PrefixState {
 
     /** Makes the listener's charge cover this state, or throws {@code OVERLOADED}. */
     void updateCharge() {
-        long heapBytes = PrefixSession.MIN_STATE_BYTES + cursors.estimateHeapBytes() + (absences == null ? 0 : (long) EVENT_BYTES * absences.size());
+        long heapBytes = PrefixSession.MIN_STATE_BYTES
+                + cursors.estimateHeapBytes()
+                + (absences == null ? 0 : (long) EVENT_BYTES * absences.size());
         long stepBytes = Long.highestOneBit(heapBytes) / CHARGE_STEP_DIVISOR;
         long totalBytes = Math.ceilDiv(heapBytes, stepBytes) * stepBytes;
         if (totalBytes != chargedBytes && !listener.tryResizeState(totalBytes)) {

@@ -98,7 +98,8 @@ final class SuspectObjects {
                 .removeIf(suspect -> suspect.probe == null && nowNanos - suspect.failureNanos > FAILURE_LIFETIME_NANOS);
         Suspect suspect = suspects.computeIfAbsent(object, _ -> new Suspect());
         // The read's own message names its segment, which the other subscribers may not know.
-        suspect.failure = new ContainerException(code, "object %s has the next bytes, and its reads fail".formatted(object.format()));
+        suspect.failure = new ContainerException(
+                code, "object %s has the next bytes, and its reads fail".formatted(object.format()));
         suspect.failureNanos = nowNanos;
         suspect.failedSegmentId = segmentId;
     }

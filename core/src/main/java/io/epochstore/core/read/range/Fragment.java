@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param minBufferBytes about how much memory even a short read holds, since it fetches all that its checksums cover
  * @param object null if the bytes are in memory
  */
-record Fragment(long startOffset, int length, int minBufferBytes, @Nullable ChunkKey object, RangeReader reader) {
+record Fragment(
+        long startOffset,
+        int length,
+        int minBufferBytes,
+        @Nullable ChunkKey object,
+        RangeReader reader) {
     Fragment(long startOffset, int length, int minBufferBytes, RangeReader reader) {
         this(startOffset, length, minBufferBytes, null, reader);
     }

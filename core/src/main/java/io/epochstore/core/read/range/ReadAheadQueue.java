@@ -33,7 +33,8 @@ final class ReadAheadQueue {
     private static final int MAX_QUERY_BYTES = 256 << 10;
 
     /** A started read. It is charged to the budget until its bytes are returned or released. */
-    private record Request(int length, int chargedBytes, @Nullable ChunkKey object, CompletableFuture<ByteBuf> bytes) {}
+    private record Request(
+            int length, int chargedBytes, @Nullable ChunkKey object, CompletableFuture<ByteBuf> bytes) {}
 
     private final ReadSource source;
     private final String tenant;

@@ -65,9 +65,7 @@ final class PrefixCallSession implements PrefixListener {
     /** {@code positionBytes} of the charge end with the load, which may outlive the call. */
     void start(CompletableFuture<Void> verification, PrefixStart start, int positionBytes) {
         Futures.addCallback(
-                verification,
-                _ -> Futures.addListener(openSession(start), () -> endLoad(positionBytes)),
-                failure -> {
+                verification, _ -> Futures.addListener(openSession(start), () -> endLoad(positionBytes)), failure -> {
                     call.failSession(this, failure);
                     endLoad(positionBytes);
                 });
@@ -93,13 +91,13 @@ final class PrefixCallSession implements PrefixListener {
 
     @Override
     public synchronized boolean tryResizeState(long totalBytes) {
-            long missingBytes = totalBytes - stateBytes;
-            if (isEnded || totalBytes > Integer.MAX_VALUE || (missingBytes > 0 && !call.tryGrowState(missingBytes))) {
-                return false;
-            }
-            call.releaseState(Math.max(0, -missingBytes));
-            stateBytes = (int) totalBytes;
-            return true;
+        long missingBytes = totalBytes - stateBytes;
+        if (isEnded || totalBytes > Integer.MAX_VALUE || (missingBytes > 0 && !call.tryGrowState(missingBytes))) {
+            return false;
+        }
+        call.releaseState(Math.max(0, -missingBytes));
+        stateBytes = (int) totalBytes;
+        return true;
     }
 
     @Override

@@ -53,7 +53,8 @@ public final class ReadMethods {
                         ServerCalls.asyncBidiStreamingCall(subscribe)));
     }
 
-    private ServerMethodDefinition<?, ?> definePrefixMethod(MethodDescriptor<PrefixRequest, ?> method, boolean isMultiplexed) {
+    private ServerMethodDefinition<?, ?> definePrefixMethod(
+            MethodDescriptor<PrefixRequest, ?> method, boolean isMultiplexed) {
         return ServerMethodDefinition.create(
                 replaceResponseMarshaller(method),
                 ServerCalls.asyncBidiStreamingCall(

@@ -136,7 +136,8 @@ final class SubscribePrefixCall implements StreamObserver<PrefixRequest> {
     /** A defect of the transport must not stop the container on whose executor it occurs. */
     void sendBatch(PrefixCallSession session, PrefixBatch batch, Runnable onSent) {
         try {
-            PrefixResponse.Builder response = toResponse(session.containerId, batch).setSessionId(session.sessionId);
+            PrefixResponse.Builder response =
+                    toResponse(session.containerId, batch).setSessionId(session.sessionId);
             CallReceipts.issueReceipt(session.containerId, session.container).ifPresent(response::setReceipt);
             responses.sendResponse(PayloadResponse.ofPrefix(response, batch.payload()));
             responses.runWhenReady(onSent);
@@ -162,10 +163,12 @@ final class SubscribePrefixCall implements StreamObserver<PrefixRequest> {
             }
         } else if (request.getCancel()) {
             var _ = tryEndSession(session);
-        } else if (known == null && (request.hasStart() || request.getSegmentIdsCount() + request.getOffsetsCount() > 0)) {
+        } else if (known == null
+                && (request.hasStart() || request.getSegmentIdsCount() + request.getOffsetsCount() > 0)) {
             failSession(
                     session,
-                    new RequestException(ErrorReason.INVALID_ARGUMENT, "a request after start may only have limit_bytes"));
+                    new RequestException(
+                            ErrorReason.INVALID_ARGUMENT, "a request after start may only have limit_bytes"));
         } else {
             session.raiseLimit(Math.max(request.getLimitBytes(), known == null ? 0 : known.limitBytes));
         }
@@ -236,7 +239,8 @@ final class SubscribePrefixCall implements StreamObserver<PrefixRequest> {
         session.start(verifyReceipts(containerId, container, request), start, positionBytes);
     }
 
-    private CompletableFuture<Void> verifyReceipts(int containerId, Container container, PrefixSubscriptionStart request) {
+    private CompletableFuture<Void> verifyReceipts(
+            int containerId, Container container, PrefixSubscriptionStart request) {
         List<CommitReceipt> clientReceipts = CallReceipts.selectReceipts(containerId, request.getClientReceiptsList());
         return container
                 .verifyReceipts(

@@ -312,11 +312,13 @@ class PrefixTest {
             cluster.await(first.checkpointNow());
             first.close();
             var release = new CompletableFuture<Void>();
-            cluster.injectFault(request -> packKeys.contains(request.key()) && !release.isDone(), switch (fault) {
-                case "FAILING" -> new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT);
-                case "HANGING" -> new StoreFault.Hold(release);
-                default -> new StoreFault.ReportAbsent();
-            });
+            cluster.injectFault(
+                    request -> packKeys.contains(request.key()) && !release.isDone(),
+                    switch (fault) {
+                        case "FAILING" -> new StoreFault.Fail(ObjectStoreException.Kind.TRANSIENT);
+                        case "HANGING" -> new StoreFault.Hold(release);
+                        default -> new StoreFault.ReportAbsent();
+                    });
             var consumer = new Consumer(cluster, "t/").connect(cluster.openContainer("b"));
 
             List<String> events = new ArrayList<>(consumer.receive());
