@@ -21,11 +21,15 @@ import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -49,6 +53,9 @@ public final class MonitoredBuckets implements BucketDirectory {
 
     /** An idle process reads from one of its buckets at this interval. */
     private static final int IDLE_PROBE_TICKS = 10;
+
+    /** The number of buckets to which the others are compared, and which are therefore probed while one may become slow. */
+    private static final int REFERENCE_COUNT = 5;
 
     private final ClusterRecord cluster;
     private final BucketConnector connector;
@@ -267,12 +274,18 @@ public final class MonitoredBuckets implements BucketDirectory {
                 : monitor.findMedianReadLatency();
     }
 
-    /** All buckets may be down, so an alternative to an unreachable one must have answered during its stall. */
+    /**
+     * All buckets may be down, so an alternative to an unreachable one must have answered during its stall. Work stays in a slow
+     * bucket whose latency has returned to normal.
+     */
     @Override
     public boolean hasBetterAlternative(int bucket) {
         BucketStatus status = getStatus(bucket);
         return !isHealthy(bucket)
                 && !status.stallExplained()
+                && !(status.isReachable()
+                        && status.slow()
+                        && !getEntry(bucket).monitor().exceedsPeers())
                 && record.listActive(Role.CHUNK).stream()
                         .anyMatch(index -> isHealthy(index)
                                 && (status.isReachable()
@@ -300,12 +313,12 @@ public final class MonitoredBuckets implements BucketDirectory {
             List<Integer> peers = inUse.stream()
                     .filter(index -> current.getRole(index) == role)
                     .toList();
-            boolean suspectsBucket = !peers.isEmpty() && updateStatuses(peers);
+            Set<Integer> probed = peers.isEmpty() ? Set.of() : updateStatuses(peers);
             for (int index : peers) {
                 Entry entry = getEntry(index);
                 entry.monitor()
                         .startProbeIfDue(
-                                probeAll || suspectsBucket || !entry.isVerified(),
+                                probeAll || probed.contains(index) || !entry.isVerified(),
                                 mayCreate,
                                 IDLE_PROBE_TICKS * inUse.size());
             }
@@ -320,19 +333,34 @@ public final class MonitoredBuckets implements BucketDirectory {
         }
     }
 
-    /** Compares each of {@code peers} to their lower quartile, and returns whether all must be probed. */
-    private boolean updateStatuses(List<Integer> peers) {
-        List<Latency> latencies = peers.stream()
-                .map(index -> getEntry(index).monitor().sampleLatency())
+    /** Compares each of {@code peers} to the lower quartile of those that answered last, and returns those that must be probed. */
+    private Set<Integer> updateStatuses(List<Integer> peers) {
+        Map<Integer, Latency> latencyByBucket = new HashMap<>();
+        peers.forEach(
+                index -> latencyByBucket.put(index, getEntry(index).monitor().sampleLatency()));
+        List<Integer> references = peers.stream()
+                .sorted(Comparator.comparing(
+                                (Integer index) -> getEntry(index).monitor().exceedsPeers())
+                        .thenComparingLong(index -> getStatus(index).ticksSinceReadOrCreate()))
+                .limit(REFERENCE_COUNT)
+                .toList();
+        List<Latency> latencies = references.stream()
+                .map(index -> requireNonNull(latencyByBucket.get(index)))
                 .toList();
         var quartile = new Latency(
                 findLowerQuartile(latencies, Latency::readMillis), findLowerQuartile(latencies, Latency::createMillis));
-        boolean suspectsBucket = false;
+        Set<Integer> probed = new HashSet<>();
         for (int index : peers) {
             Entry entry = getEntry(index);
             BucketStatus previous = entry.monitor().getStatus();
-            suspectsBucket |= entry.monitor().compareToPeers(quartile, findPeerNanosPerByte(peers, index));
+            if (entry.monitor().compareToPeers(quartile, findPeerNanosPerByte(peers, index))) {
+                probed.add(index);
+                probed.addAll(references);
+            }
             BucketStatus status = entry.monitor().getStatus();
+            if (status.stalledTicks() == BucketStatus.UNREACHABLE_TICKS) {
+                probed.addAll(peers);
+            }
             if (!describeStatus(status).equals(describeStatus(previous))) {
                 LOG.warn("Bucket {} is {}", index, describeStatus(status));
             }
@@ -341,7 +369,7 @@ public final class MonitoredBuckets implements BucketDirectory {
                 entry.verifier().expireVerification();
             }
         }
-        return suspectsBucket;
+        return probed;
     }
 
     /** Returns the median for the uploads to the {@code peers} other than {@code bucket}. */

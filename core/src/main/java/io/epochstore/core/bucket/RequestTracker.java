@@ -14,6 +14,9 @@ final class RequestTracker {
     /** The size whose transfer takes about as long as the fixed part of a request. */
     static final double BYTES_PER_BASE_LATENCY = 2e6;
 
+    /** The responses of this many ticks before the latest one show whether a delay has ended. */
+    private static final int RECENT_TICKS = 1;
+
     private static final int FAILURE_MILLIS = 60_000;
 
     // The long-term median moves by one step for each response, up to a maximum. It starts at 0, because the large
@@ -32,6 +35,12 @@ final class RequestTracker {
     private final int[] unexplainedSamplesMillis = new int[SAMPLE_COUNT];
 
     @GuardedBy("this")
+    private final long[] sampleTicks = new long[SAMPLE_COUNT];
+
+    @GuardedBy("this")
+    private long tickCount;
+
+    @GuardedBy("this")
     private int latestIndex;
 
     @GuardedBy("this")
@@ -39,6 +48,13 @@ final class RequestTracker {
 
     @GuardedBy("this")
     private int inFlightCount;
+
+    @GuardedBy("this")
+    private int pacedCount;
+
+    /** The tick until which no response to a paced upload is overdue. */
+    @GuardedBy("this")
+    private long pacingEndTick;
 
     @GuardedBy("this")
     private long stalledTicks;
@@ -54,7 +70,8 @@ final class RequestTracker {
      *
      * @param stalledTicks for how long all requests have failed or stayed unanswered
      * @param failing whether the last request to end has failed
-     * @param unexplainedMedianMillis the median without the delays that the uploads of this process explain
+     * @param unexplainedMedianMillis the median without the delays that the uploads of this process explain, and at most that
+     *     of the most recent responses. In a bucket that is seldom used, the samples of one short delay would last for seconds
      */
     record Summary(
             long stalledTicks,
@@ -66,16 +83,24 @@ final class RequestTracker {
         static final Summary INITIAL = new Summary(0, 0, false, 0, 0, 0);
     }
 
-    synchronized void recordStart() {
+    /** The process spreads the request's body over up to {@code pacing}, which is normally 0. */
+    synchronized void recordStart(Duration pacing) {
         inFlightCount++;
+        if (pacing.isPositive()) {
+            pacedCount++;
+            pacingEndTick = Math.max(pacingEndTick, tickCount + 1 + pacing.dividedBy(MonitoredBuckets.TICK_INTERVAL));
+        }
     }
 
     /** The uploads of this process explain up to {@code explainedNanos} of {@code elapsedNanos}. */
-    synchronized void recordResponse(long elapsedNanos, double explainedNanos, long sizeBytes) {
-        inFlightCount--;
+    synchronized void recordResponse(long elapsedNanos, double explainedNanos, long sizeBytes, Duration pacing) {
+        recordEnd(pacing);
         failing = false;
         stalledTicks = 0;
         ticksSinceResponse = 0;
+        if (pacing.isPositive()) {
+            return;
+        }
         addSample(
                 scaleLatency((double) elapsedNanos, sizeBytes),
                 scaleLatency(Math.max(0, (double) elapsedNanos - explainedNanos), sizeBytes));
@@ -86,8 +111,8 @@ final class RequestTracker {
     }
 
     /** Only an {@link ObjectStoreException} counts against the bucket: the caller may have cancelled the request. */
-    synchronized void recordFailure(Throwable failure) {
-        inFlightCount--;
+    synchronized void recordFailure(Throwable failure, Duration pacing) {
+        recordEnd(pacing);
         if (failure instanceof ObjectStoreException) {
             failing = true;
             addSample(FAILURE_MILLIS, FAILURE_MILLIS);
@@ -104,14 +129,15 @@ final class RequestTracker {
 
     synchronized Summary onTick() {
         ticksSinceResponse++;
-        stalledTicks = inFlightCount > 0 || failing ? stalledTicks + 1 : 0;
+        int awaitedCount = inFlightCount - (++tickCount <= pacingEndTick ? pacedCount : 0);
+        stalledTicks = awaitedCount > 0 || failing ? stalledTicks + 1 : 0;
         return new Summary(
                 stalledTicks,
                 ticksSinceResponse,
                 failing,
                 computeMedian(samplesMillis),
                 samplesMillis[latestIndex],
-                computeMedian(unexplainedSamplesMillis));
+                Math.min(computeMedian(unexplainedSamplesMillis), computeRecentMedian()));
     }
 
     /** Returns empty before enough requests have ended. */
@@ -134,7 +160,25 @@ final class RequestTracker {
     private static int computeMedian(int[] samples) {
         int[] sorted = samples.clone();
         Arrays.sort(sorted);
-        return sorted[SAMPLE_COUNT / 2];
+        return sorted[sorted.length / 2];
+    }
+
+    @GuardedBy("this")
+    private int computeRecentMedian() {
+        int[] recent = new int[SAMPLE_COUNT];
+        int recentCount = 0;
+        for (int index = 0; index < SAMPLE_COUNT; index++) {
+            if (sampleTicks[latestIndex] - sampleTicks[index] <= RECENT_TICKS) {
+                recent[recentCount++] = unexplainedSamplesMillis[index];
+            }
+        }
+        return computeMedian(Arrays.copyOf(recent, recentCount));
+    }
+
+    @GuardedBy("this")
+    private void recordEnd(Duration pacing) {
+        inFlightCount--;
+        pacedCount -= pacing.isPositive() ? 1 : 0;
     }
 
     @GuardedBy("this")
@@ -142,6 +186,7 @@ final class RequestTracker {
         latestIndex = (latestIndex + 1) % SAMPLE_COUNT;
         samplesMillis[latestIndex] = millis;
         unexplainedSamplesMillis[latestIndex] = unexplainedMillis;
+        sampleTicks[latestIndex] = tickCount;
         recordedCount++;
     }
 }

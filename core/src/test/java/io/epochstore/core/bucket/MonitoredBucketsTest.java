@@ -11,8 +11,10 @@ import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
 import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.objectstore.http.UploadPacing;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MonitoredBucketsTest {
     private static final Duration SLOW_LATENCY = Duration.ofMillis(600);
     private static final Duration FAST_LATENCY = Duration.ofMillis(30);
+    private static final int MANY_BUCKETS = 40;
     private static final int PACK_SIZE_BYTES = 24_000_000;
 
     @Test
@@ -115,6 +118,115 @@ class MonitoredBucketsTest {
             fixture.runTicks(buckets, 4, () -> startCreate(fixture, buckets, "key.b2"));
 
             assertThat(buckets.hasBetterAlternative(2)).isTrue();
+        });
+    }
+
+    /** The peers accept 50 MB/s. The slow bucket holds a full pack and over a second of log chunks. */
+    @Test
+    void uploadsThatAccumulateInASlowBucketDoNotHideIt() {
+        runScenario(4, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.getStore("format1")
+                    .setLatencyModel(
+                            request -> request.key().startsWith("pack") ? Duration.ofMillis(480) : FAST_LATENCY);
+            startPack(fixture, buckets, 1);
+            fixture.runTicks(buckets, 3);
+
+            fixture.getStore("format2").setLatencyModel(request -> switch (request.key()) {
+                case "pack.b2" -> Duration.ofSeconds(10);
+                case "log.b2" -> Duration.ofMillis(1500);
+                default -> SLOW_LATENCY;
+            });
+            startPack(fixture, buckets, 2);
+            startPack(fixture, buckets, 2);
+            ByteBuf logChunk = Unpooled.wrappedBuffer(new byte[1_900_000]);
+            fixture.runTicks(buckets, 4, () -> {
+                var _ = buckets.getStore().createAsync("log.b2", logChunk, fixture.scheduler);
+            });
+
+            assertThat(buckets.hasBetterAlternative(2)).isTrue();
+        });
+    }
+
+    @Test
+    void shortDelayOfTheNodeMakesNoSeldomUsedBucketSlow() {
+        runScenario(MANY_BUCKETS, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.runTicks(buckets, 3);
+
+            setLatencies(fixture, SLOW_LATENCY);
+            IntStream.range(0, 8).forEach(_ -> startCreate(fixture, buckets, "key.b7"));
+            fixture.scheduler.sleep(SLOW_LATENCY);
+            setLatencies(fixture, FAST_LATENCY);
+
+            fixture.runTicks(buckets, 5, () -> assertThat(buckets.isHealthy(7)).isTrue());
+        });
+    }
+
+    @Test
+    void busyBucketsOfASlowNodeStayHealthyAmongManyIdleOnes() {
+        runScenario(MANY_BUCKETS, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.runTicks(buckets, 3);
+
+            setLatencies(fixture, SLOW_LATENCY);
+            fixture.runTicks(
+                    buckets,
+                    30,
+                    () -> IntStream.range(10, 18).forEach(bucket -> {
+                        startCreate(fixture, buckets, "key.b" + bucket);
+                        assertThat(buckets.isHealthy(bucket)).isTrue();
+                    }));
+        });
+    }
+
+    @Test
+    void verdictOnOneOfManyBucketsProbesFewOthers() {
+        runScenario(MANY_BUCKETS, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.runTicks(buckets, 3);
+
+            fixture.getStore("format7").setLatencyModel(_ -> SLOW_LATENCY);
+            fixture.runTicks(buckets, 3, () -> startCreate(fixture, buckets, "key.b7"));
+
+            assertThat(buckets.hasBetterAlternative(7)).isTrue();
+            assertThat(fixture.cluster.bucketNames())
+                    .filteredOn(name -> fixture.getObjects(name).containsKey(ProbeObjects.HEALTH_KEY))
+                    .hasSizeLessThan(MANY_BUCKETS / 4);
+        });
+    }
+
+    @Test
+    void workStaysInASlowBucketWhoseLatencyIsNormalAgain() {
+        runScenario(4, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.getStore("format2").setLatencyModel(_ -> SLOW_LATENCY);
+            fixture.runTicks(buckets, 3, () -> startCreate(fixture, buckets, "key.b2"));
+            assertThat(buckets.hasBetterAlternative(2)).isTrue();
+
+            setLatencies(fixture, FAST_LATENCY);
+            fixture.runTicks(buckets, 2, () -> startCreate(fixture, buckets, "key.b2"));
+
+            assertThat(buckets.isHealthy(2)).isFalse();
+            assertThat(buckets.hasBetterAlternative(2)).isFalse();
+        });
+    }
+
+    @Test
+    void pacedUploadIsNoStallUntilItsPacingHasEnded() {
+        runScenario(4, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.getStore("format2").setLatencyModel(_ -> Duration.ofMinutes(1));
+            var _ = new UploadPacing(Duration.ofSeconds(4), 1, _ -> 0)
+                    .applyTo(() -> buckets.getStore()
+                            .createAsync("pack.b2", Unpooled.wrappedBuffer(new byte[1]), fixture.scheduler));
+
+            fixture.runTicks(
+                    buckets,
+                    4,
+                    () -> assertThat(buckets.getStatus(2).stalledTicks()).isZero());
+            fixture.runTicks(buckets, 3);
+            assertThat(buckets.isReachable(2)).isFalse();
         });
     }
 
@@ -322,6 +434,10 @@ class MonitoredBucketsTest {
 
             assertThat(fixture.getObjects("format1")).doesNotContainKey("key.b1");
         });
+    }
+
+    private static void setLatencies(BucketFixture fixture, Duration latency) {
+        fixture.cluster.bucketNames().forEach(name -> fixture.getStore(name).setLatencyModel(_ -> latency));
     }
 
     private static void startPack(BucketFixture fixture, MonitoredBuckets buckets, int bucket) {

@@ -16,7 +16,13 @@ final class HedgePolicy {
     /** A fixed delay that disables hedging. */
     static final Duration NEVER = ChronoUnit.FOREVER.getDuration();
 
+    /** The largest request that gets a copy, unless an append or a takeover waits for it. */
+    static final long MAX_ORDINARY_COPY_BYTES = 2 << 20;
+
     private static final int MEDIAN_MULTIPLE = 3;
+
+    /** A response is late if it takes twice the median latency, and this much longer than the median. */
+    private static final long MIN_LATE_EXCESS_NANOS = 50_000_000;
 
     /** The delay of an urgent request before any latency is known. */
     private static final long INITIAL_DELAY_NANOS = 250_000_000;
@@ -39,7 +45,7 @@ final class HedgePolicy {
     private static final int SIZE_CLASS_COUNT = 7;
 
     private final Budget urgent = new Budget(4, Duration.ofMillis(75), Long.MAX_VALUE, 0.35, 8 << 20);
-    private final Budget ordinary = new Budget(2, Duration.ofMillis(500), 2 << 20, 0.05, 4 << 20);
+    private final Budget ordinary = new Budget(2, Duration.ofMillis(500), MAX_ORDINARY_COPY_BYTES, 0.05, 4 << 20);
     private final MovingMedian[] latencies = new MovingMedian[2 * SIZE_CLASS_COUNT];
     private final @Nullable Duration fixedDelay;
     private final BooleanSupplier locksKeys;
@@ -89,6 +95,13 @@ final class HedgePolicy {
                         || (request.inFlightCount > 0 && (costly || createAnswerNanos - request.submitNanos <= 0)));
     }
 
+    /** Returns whether {@code attempt}, whose response is read at {@code nowNanos}, took much longer than similar requests. */
+    boolean isLate(Attempt<?> attempt, long nowNanos) {
+        MovingMedian latency = getLatency(attempt.request());
+        long excessNanos = attempt.getArrivalNanos(nowNanos) - attempt.startNanos() - latency.getMedian();
+        return !latency.isEmpty() && excessNanos > Math.max(latency.getMedian(), MIN_LATE_EXCESS_NANOS);
+    }
+
     /** The balance may become negative, so that a request of any size can be hedged. */
     boolean tryPayForCopy(Request<?> request) {
         Budget budget = getBudget(request);
@@ -104,7 +117,7 @@ final class HedgePolicy {
         if (request instanceof Request.Create) {
             createAnswerNanos = nowNanos;
         }
-        if (isHedgeable(request) && !attempt.probesFirst()) {
+        if (isHedgeable(request) && !attempt.probesFirst() && !attempt.pacing().isEnabled()) {
             getLatency(request).addSample(attempt.getArrivalNanos(nowNanos) - attempt.startNanos());
             Budget budget = getBudget(request);
             long earnedBytes = (long) (budget.copyFraction * (REQUEST_COST_BYTES + request.sizeBytes));

@@ -10,9 +10,13 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestWriterTest {
     @Test
@@ -39,6 +43,29 @@ class RequestWriterTest {
         pendingWrites.forEach(ChannelPromise::trySuccess);
         assertThat(writer.isComplete()).isTrue();
         assertThat(body.refCnt()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 700", "60000, 3500"})
+    void pacedBodyFollowsTheFasterOfTheSharedRateAndItsMaxDuration(long pauseMillis, long expectedMillis) {
+        var channel = new EmbeddedChannel();
+        channel.freezeTime();
+        ByteBuf body = Unpooled.wrappedBuffer(new byte[8 * RequestWriter.SLICE_BYTES]);
+        var writer = new RequestWriter(channel, body, null);
+        writer.setPacing(new UploadPacing(
+                Duration.ofSeconds(4), RequestWriter.SLICE_BYTES, _ -> TimeUnit.MILLISECONDS.toNanos(pauseMillis)));
+
+        writer.start(new RequestHead(HttpMethod.PUT, "/", ""));
+        long elapsedMillis = 0;
+        while (!writer.isComplete()) {
+            channel.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+            channel.runPendingTasks();
+            elapsedMillis++;
+        }
+
+        assertThat(elapsedMillis).isEqualTo(expectedMillis);
+        assertThat(body.refCnt()).isEqualTo(1);
+        channel.finishAndReleaseAll();
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.http.ResponseDeferral;
+import io.epochstore.objectstore.http.UploadPacing;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
 import io.netty.buffer.Unpooled;
@@ -49,7 +50,12 @@ class DeferralPolicyTest {
         recordAnswers(session, RequestClass.APPEND, 50);
         policy.recordAnswer(
                 new Attempt<>(
-                        RequestTag.callDeferrable(factory), RequestClass.APPEND, 0, false, new ResponseDeferral(0)),
+                        RequestTag.callDeferrable(factory),
+                        RequestClass.APPEND,
+                        0,
+                        false,
+                        new ResponseDeferral(0),
+                        UploadPacing.NONE),
                 Duration.ofMillis(medianMillis).toNanos());
         assertThat(getDelayMillis(deferrable ? RequestTag.callDeferrable(factory) : factory.get(), noHedges))
                 .isEqualTo(expectedMillis);
@@ -100,7 +106,13 @@ class DeferralPolicyTest {
     private void recordAnswers(StoreSession owner, RequestClass requestClass, long latencyMillis) {
         for (int index = 0; index < 8; index++) {
             policy.recordAnswer(
-                    new Attempt<>(createRequest(owner, requestClass), requestClass, 0, false, new ResponseDeferral(0)),
+                    new Attempt<>(
+                            createRequest(owner, requestClass),
+                            requestClass,
+                            0,
+                            false,
+                            new ResponseDeferral(0),
+                            UploadPacing.NONE),
                     Duration.ofMillis(latencyMillis).toNanos());
         }
     }

@@ -11,7 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Times a transfer every {@link #INTERVAL}, and every {@link #TIMEOUT} while it is slow. The sustained latency is the
+ * Times a transfer every {@link #INTERVAL}, and every {@link #TIMEOUT} until a slow one is sustained. The sustained latency is the
  * lowest of the last samples. They span more than one interval, so every member has sampled a shared fault before any member
  * reports it as sustained.
  */
@@ -55,14 +55,19 @@ final class TransferProbe {
         environment.scheduler().sleep(nextDelay);
         long startNanos = environment.clock().nanoTime();
         Optional<Duration> latency = transfer.measureLatency();
-        boolean slow = latency.filter(sample -> sample.compareTo(ProbeComparison.TRANSFER_TOLERANCE) > 0)
-                .isPresent();
         long elapsedNanos = environment.clock().nanoTime() - startNanos;
-        nextDelay = slow ? Duration.ofNanos(Math.max(0, TIMEOUT.toNanos() - elapsedNanos)) : INTERVAL;
+        nextDelay = INTERVAL;
         if (latency.isEmpty()) {
             clearSamples();
+            return Optional.empty();
         }
-        return latency.map(this::addSample);
+        ProbeResult result = addSample(latency.get());
+        // Once the result is slow, frequent samples would only load a link that is already limited.
+        if (latency.get().compareTo(ProbeComparison.TRANSFER_TOLERANCE) > 0
+                && !ProbeComparison.exceedsTolerance(result)) {
+            nextDelay = Duration.ofNanos(Math.max(0, TIMEOUT.toNanos() - elapsedNanos));
+        }
+        return Optional.of(result);
     }
 
     private ProbeResult addSample(Duration latency) {
