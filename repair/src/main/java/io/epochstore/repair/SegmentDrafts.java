@@ -63,7 +63,7 @@ final class SegmentDrafts {
                 .map(SegmentDraft::isPurged)
                 .orElseGet(() -> isCoveredByListedChunks(segmentId)
                         && !hasLostAndFoundEntry.test(segmentId)
-                        && tables.coversSegment(Table.LOST_AND_FOUND, segmentId));
+                        && tables.coversLostAndFound(segmentId));
     }
 
     /** Adds the segment of the table entry {@code rows}. */

@@ -127,6 +127,7 @@ final class SurvivingTables {
     private final RepairContext context;
     private final boolean outdated;
     private final long firstSerial;
+    private final boolean isRootHistory;
     private final PinnedVersion provedVersion;
     private final MetadataView provedRows;
     private final List<Source> sources = new ArrayList<>();
@@ -144,6 +145,8 @@ final class SurvivingTables {
         this.context = context;
         this.outdated = outdated;
         firstSerial = survey.ancestry().getMaxFirstSerial();
+        isRootHistory =
+                Format.isSameHistory(Format.FIRST_EPOCH, survey.ancestry().getLatestEpoch());
         SurvivingJournal journal = survey.journal();
         JournalState version = journal.getVersion();
         provedVersion = PinnedVersion.of(version);
@@ -223,6 +226,11 @@ final class SurvivingTables {
                 .filter(source -> source.nextSerial() > segmentId / Format.MAX_CONTAINERS)
                 .anyMatch(source -> maxLostAge == Integer.MIN_VALUE
                         || (Math.min(source.chunk().age(), 1) > maxLostAge && hasCheckpointedCounter(source)));
+    }
+
+    /** Like {@link #coversSegment}. Only a repair adds to lost+found, and it starts a history, so the root history has no such row. */
+    boolean coversLostAndFound(long segmentId) {
+        return isRootHistory || coversSegment(Table.LOST_AND_FOUND, segmentId);
     }
 
     /** The counter with which a history begins also covers the segments of its inherited log, whose rows follow in newer chunks. */

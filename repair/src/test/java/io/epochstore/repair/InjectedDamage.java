@@ -13,6 +13,7 @@ import io.epochstore.core.format.metadata.DecodedRow;
 import io.epochstore.core.format.metadata.GarbageRow;
 import io.epochstore.core.format.metadata.Table;
 import io.epochstore.core.tools.inspect.ObjectDecoder;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,10 +25,15 @@ import java.util.Set;
  *
  * @param heldBytes by segment id
  * @param describedSegmentIds the segments of which it held an operation, a row, or the mark of stored bytes
+ * @param boundedSegmentIds those whose segment row would lie between the first and the last row of a table chunk
  * @param metadata whether rows or operations may be lost, and not only payloads
  */
 record InjectedDamage(
-        ChunkKey key, Map<Long, RangeSet<Long>> heldBytes, Set<Long> describedSegmentIds, boolean metadata) {
+        ChunkKey key,
+        Map<Long, RangeSet<Long>> heldBytes,
+        Set<Long> describedSegmentIds,
+        RangeSet<Long> boundedSegmentIds,
+        boolean metadata) {
     /** The ways to damage an object. */
     enum Kind {
         DELETE,
@@ -48,7 +54,11 @@ record InjectedDamage(
                 cluster.store.getBackingStore(), RepairCluster.CLUSTER, cluster.environment.scheduler());
         Record content = decoder.decodeMetadata(key).orElseThrow();
         var damage = new InjectedDamage(
-                key, new HashMap<>(), new HashSet<>(), key instanceof TableKey || index < getHeaderBytes(content));
+                key,
+                new HashMap<>(),
+                new HashSet<>(),
+                TreeRangeSet.create(),
+                key instanceof TableKey || index < getHeaderBytes(content));
         damage.addContent(content, decoder);
         if (kind == Kind.DELETE) {
             cluster.getObjects().remove(keyText);
@@ -81,9 +91,20 @@ record InjectedDamage(
                         addBytes(append.segmentId(), append.offset(), append.getEndOffset());
                     }
                 });
-            case ObjectDecoder.TableContent table -> table.rows().forEach(row -> addRow(row, decoder));
+            case ObjectDecoder.TableContent table -> {
+                table.rows().forEach(row -> addRow(row, decoder));
+                boundedSegmentIds.add(Range.closed(
+                        toSegmentBound(table.rows().getFirst()),
+                        toSegmentBound(table.rows().getLast())));
+            }
             default -> {}
         }
+    }
+
+    /** Returns the segment id of {@code row}, or a value below or above all ids if it is in another table. */
+    private static long toSegmentBound(DecodedRow row) {
+        int order = Arrays.compareUnsigned(Table.valueOf(row.table()).encodeKey(), Table.SEGMENTS.encodeKey());
+        return order == 0 ? (Long) row.key().getFirst() : order < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
 
     private void addRow(DecodedRow row, ObjectDecoder decoder) {

@@ -22,6 +22,7 @@ import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.EpochKey;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.JournalKey;
+import io.epochstore.core.format.metadata.LostAndFoundRow;
 import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.repair.fsck.FsckReport;
 import java.util.ArrayList;
@@ -177,7 +178,8 @@ final class RepairChecker {
                     || info.startOffset() != segment.startOffset
                     || info.length() != segment.content.length()) {
                 // Several losses together can hide a deletion that only the absence of rows proved.
-                assertThat(isDescribedByDamage(segment) || (segment.deleted && damage.size() > 1))
+                assertThat(isDescribedByDamage(segment)
+                                || (segment.deleted && (damage.size() > 1 || isAdoptedWithoutProof(segment))))
                         .as("excess loss of the deletion, name, truncation or tail of %s", info)
                         .isTrue();
             }
@@ -283,6 +285,15 @@ final class RepairChecker {
         return damage.stream()
                 .anyMatch(object ->
                         object.metadata() && object.describedSegmentIds().contains(segment.segmentId));
+    }
+
+    /** After its marking, only the absence of a row proves a deletion. A lost chunk that could have had the row ends that proof. */
+    private boolean isAdoptedWithoutProof(ModelSegment segment) {
+        return reports.stream()
+                        .flatMap(report -> report.lostAndFound().stream())
+                        .anyMatch(entry -> entry.storedId() == segment.segmentId
+                                && entry.reason() == LostAndFoundRow.Reason.NO_SEGMENT)
+                && damage.stream().anyMatch(object -> object.boundedSegmentIds().contains(segment.segmentId));
     }
 
     private Stream<FsckReport.LostRange> streamLostRanges() {

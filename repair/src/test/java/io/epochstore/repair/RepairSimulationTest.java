@@ -66,6 +66,30 @@ class RepairSimulationTest {
                 seed, RepairCluster.Layout.REPLICATED_LOG, "/", UnaryOperator.identity(), UnaryOperator.identity());
     }
 
+    /** In these histories, a pack has bytes of a deleted segment that no row mentions any more. */
+    @ParameterizedTest
+    @ValueSource(longs = {3016, 3059})
+    void lostTableChunkHidesOnlyTheDeletionsWithinItsBounds(long seed) {
+        List<String> keys = new ArrayList<>();
+        RepairCluster.runScenario(seed, cluster -> {
+            runHistory(cluster, seed);
+            cluster.recoverVersion()
+                    .journal()
+                    .tables()
+                    .forEach(table -> keys.add(table.key().format()));
+        });
+        assertThat(keys).isNotEmpty();
+        keys.parallelStream()
+                .forEach(key -> RepairCluster.runScenario(seed, cluster -> {
+                    RandomHistory history = runHistory(cluster, seed);
+                    checkRepair(
+                            cluster,
+                            history,
+                            InjectedDamage.inject(cluster, key, InjectedDamage.Kind.DELETE),
+                            UnaryOperator.identity());
+                }));
+    }
+
     /** Half of the samples lose the last record, and half a table chunk too. The operator reports the records. */
     @ParameterizedTest
     @MethodSource("listSeeds")
