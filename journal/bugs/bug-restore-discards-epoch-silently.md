@@ -14,6 +14,9 @@
 - **Without a move.** An independent model tester of the operator's tools copied the format bucket after an append, and the log bucket after its checkpoint and collection. The append was
   absent, and nothing was reported or quarantined. That backup has the same objects as a correct one from just before the append, so no restore can detect it. With the log buckets first,
   each earlier append is in their copy, or in a checkpoint that the later copy of the journal has. The documents now give that order.
-- **Tests.** In `RestoreTest`, `epochOfWhichNoChunkSurvivesIsReportedToItsClients` and `copyAroundACheckpointHasTheEarlierAppendsOrReportsTheirLoss`. Each ends with an expected failure: `fsck` does not report the absent segment.
+- **Tests.** In `RestoreTest`, `epochOfWhichNoChunkSurvivesIsReportedToItsClients`, `copyAroundACheckpointHasTheEarlierAppendsOrReportsTheirLoss` and `onlyTheCopyOfARunningOwnerIsReportedUntilItsRelease`.
 - **Closed** in two parts. The proof covers only a copier that does not coordinate with the cluster, so the built-in backup avoids the loss. For other tools' copies it stands, and the loss is no
   longer silent: an [import](../decisions/histories.md) renews every id and states each fork length, so a client with a later position gets `HISTORY_DIVERGED`. The two tests now require that error.
+- **The report.** The proof shows that a loss cannot be detected, but its absence can: epoch records are permanent, so a consistent copy whose last epoch ends in seals has everything from before the copying.
+  Every other import creates pin 2, which selects nothing. `fsck` reports it as `UNPROVED` and exits with 7 until `pin release 2`. A pin needs no new format, and already has a command that clears it.
+- **Cost.** An atomic snapshot of running nodes is reported too, although it is complete. Tests that required no problem after such an import now release the pin first, or expect exactly this problem.

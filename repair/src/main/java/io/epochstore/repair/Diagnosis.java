@@ -49,6 +49,9 @@ final class Diagnosis {
         report = check.findDamage(context.getContainerId(), reportedKeys.getKeys());
         end = HistoryBoundary.findEnd(store, context.getEnvironment());
         for (Problem problem : report.problems()) {
+            if (problem.type() == Problem.Type.UNPROVED) {
+                continue;
+            }
             context.confirmDamage(problem.subject());
             ChunkKey.parse(problem.subject())
                     .ifPresentOrElse(key -> damage.put(key, problem), () -> inconsistentRows = true);

@@ -24,6 +24,8 @@ import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.PinRow;
+import io.epochstore.repair.fsck.Problem;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,7 +142,8 @@ class MixedBackupSimulationTest {
             replaceOwner();
             assertThat(cluster.runFsck().problems())
                     .as("problems in %s", description)
-                    .isEmpty();
+                    .allMatch(problem -> problem.type() == Problem.Type.UNPROVED);
+            cluster.await(owner.container().getPins().releasePin(PinRow.UNPROVED_COPY_ID));
         }
 
         /** Appends other bytes at the offsets that the copy lacks. */

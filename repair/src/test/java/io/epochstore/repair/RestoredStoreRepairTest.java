@@ -21,6 +21,7 @@ import io.epochstore.core.history.IdRenewal;
 import io.epochstore.core.history.NewHistory;
 import io.epochstore.core.recovery.SkippedEpochs;
 import io.epochstore.repair.fsck.FsckReport;
+import io.epochstore.repair.fsck.Problem;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.nio.ByteBuffer;
@@ -57,7 +58,7 @@ class RestoredStoreRepairTest {
             assertThat(report.lostRanges()).hasSize(hasOlderMetadata ? 0 : 1);
             assertThat(getTruck(fixture).length()).isEqualTo(hasOlderMetadata ? 6 : 4);
             fixture.collectGarbage();
-            assertThat(cluster.runFsck().problems()).isEmpty();
+            assertThat(cluster.runFsck().problems()).extracting(Problem::type).containsExactly(Problem.Type.UNPROVED);
         });
     }
 
@@ -95,7 +96,7 @@ class RestoredStoreRepairTest {
 
             assertThat(readTruck(fixture, 0, Long.MAX_VALUE)).isEqualTo("aaa");
             assertThat(cluster.getObjects().keySet()).noneMatch(key -> key.contains("/pack/"));
-            assertThat(cluster.runFsck().problems()).isEmpty();
+            assertThat(cluster.runFsck().problems()).extracting(Problem::type).containsExactly(Problem.Type.UNPROVED);
         });
     }
 
@@ -154,7 +155,7 @@ class RestoredStoreRepairTest {
 
             assertThat(readTruck(fixture, 0, Long.MAX_VALUE)).isEqualTo("aaa");
             fixture.collectGarbage();
-            assertThat(cluster.runFsck().problems()).isEmpty();
+            assertThat(cluster.runFsck().problems()).extracting(Problem::type).containsExactly(Problem.Type.UNPROVED);
         });
     }
 

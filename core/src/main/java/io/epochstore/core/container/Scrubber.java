@@ -112,6 +112,7 @@ record Scrubber(
     private void verifyNothingIsKept() {
         readRows(rows -> rows.scanPins()
                         .filter(pin -> !pin.released() && pin.holder() != PinRow.Holder.BACKUP)
+                        .filter(pin -> pin.pinId() != PinRow.UNPROVED_COPY_ID)
                         .filter(pin -> pin.holder() != PinRow.Holder.QUARANTINE
                                 || rows.scanQuarantine().anyMatch(row -> !row.permanent()))
                         .findFirst())

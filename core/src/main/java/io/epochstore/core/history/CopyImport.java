@@ -4,14 +4,18 @@ import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.CorruptObjectException;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.HistoryRecords;
 import io.epochstore.core.format.layout.ImportRecords;
 import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.layout.Slot;
+import io.epochstore.core.format.layout.SystemChunkKey;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.PinSelector;
 import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.recovery.HistoryBoundary;
+import io.epochstore.core.recovery.LossProof;
 import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.runtime.Environment;
 import java.time.Duration;
@@ -88,6 +92,7 @@ public record CopyImport(ContainerStore store, Environment environment, TableSto
 
     private void commitHistory(NewHistory history, RecoveredState state, List<ChunkKey> spareChunks) {
         history.omitSegmentsFromReport();
+        history.setCopyProved(isFinal(state));
         HistoryReport report =
                 history.commit(state, IdRenewal.ALL, rows -> pinChunks(rows, spareChunks, history.getFirstEpoch()));
         LOG.info(
@@ -95,6 +100,27 @@ public record CopyImport(ContainerStore store, Environment environment, TableSto
                 store.containerId(),
                 report.parentEpoch(),
                 report.firstEpoch());
+    }
+
+    /**
+     * Returns whether seals follow the journal and the log of {@code state}. Epoch records are permanent, so the original can then have
+     * acknowledged further operations only after the copying began.
+     */
+    private boolean isFinal(RecoveredState state) {
+        JournalState journal = state.journal();
+        return journal.epoch() < Format.FIRST_EPOCH
+                || (isSealed(journal.getJournalKey(journal.offset() + 1))
+                        && journal.listLogCopies(state.getLogEnd()).stream()
+                                .filter(copy -> store.buckets().isReachable(copy.bucket()))
+                                .anyMatch(this::isSealed));
+    }
+
+    private boolean isSealed(SystemChunkKey slot) {
+        try {
+            return LossProof.readSlot(store, slot) instanceof Slot.Sealed;
+        } catch (CorruptObjectException _) {
+            return false;
+        }
     }
 
     /** The inspection reads no payload, so a spare chunk may have the only intact copy of some bytes. */

@@ -19,6 +19,8 @@ import io.epochstore.core.format.metadata.HistoryRow;
 import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.format.metadata.PinRow;
+import io.epochstore.core.format.metadata.PinSelector;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.core.format.table.BlockCache;
@@ -58,6 +60,7 @@ public final class NewHistory {
     private final HistoryBoundary boundary;
     private final TableStore tableStore;
     private boolean listsSegments = true;
+    private boolean isCopyProved;
 
     /** The state that the new history continues. */
     private record Base(
@@ -102,6 +105,11 @@ public final class NewHistory {
     /** Makes the report of the commit list no segment, which saves about 150 bytes of heap for each. */
     void omitSegmentsFromReport() {
         listsSegments = false;
+    }
+
+    /** States that an imported copy has every operation of its last epoch. Otherwise the commit adds {@link PinRow#UNPROVED_COPY_ID}. */
+    void setCopyProved(boolean isProved) {
+        isCopyProved = isProved;
     }
 
     /** Returns the epoch in which the caller may write table and segment chunks, without intents. It never has an owner. */
@@ -181,6 +189,14 @@ public final class NewHistory {
         MetadataBatch batch = forks.batch;
         batch.putHistory(history);
         batch.putCounter(Counter.NEXT_SERIAL, history.firstSerial());
+        if (isImport() && !isCopyProved) {
+            batch.putPin(PinRow.of(
+                    PinRow.UNPROVED_COPY_ID,
+                    PinRow.Holder.RESTORE,
+                    new PinSelector.ListedKeys(),
+                    "the imported copy may lack acknowledged appends",
+                    store.getTimeMillis(environment.clock())));
+        }
         editRows.accept(batch);
         forks.flushBatch();
         // The buckets are chosen from the latest bucket record that this process knows, like those of a first epoch.

@@ -1,5 +1,6 @@
 package io.epochstore.repair.fsck;
 
+import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.recovery.CollectedJournal;
 import io.epochstore.core.tools.inspect.ContainerInspector;
@@ -7,6 +8,7 @@ import io.epochstore.core.tools.inspect.IntentCheck;
 import io.epochstore.repair.fsck.FsckCheckpoint.Phase;
 import io.epochstore.repair.fsck.FsckCheckpoint.Position;
 import io.epochstore.repair.fsck.FsckCheckpoint.Total;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -74,6 +76,7 @@ record ContainerCheck(CheckContext context, boolean findsLeaks, Consumer<List<Fs
                 .runQuery(version -> version.metadata().scanLostAndFound().toList())
                 .forEach(findings::addLostAndFoundEntry);
         new ListingCheck(context).verifyMarks();
+        reportUnprovedCopy();
 
         findings.addToTotal(Total.SEGMENTS, segments.size());
         segments.forEach(
@@ -81,6 +84,18 @@ record ContainerCheck(CheckContext context, boolean findsLeaks, Consumer<List<Fs
         findings.saveCheckpoint(Position.atStartOf(Phase.EXTENTS));
         onSegments.accept(segments);
         return rows;
+    }
+
+    private void reportUnprovedCopy() {
+        context.inspector()
+                .runQuery(version -> version.metadata().getPin(PinRow.UNPROVED_COPY_ID))
+                .filter(pin -> !pin.released())
+                .ifPresent(pin -> context.findings()
+                        .addProblem(
+                                Problem.Type.UNPROVED,
+                                "container " + context.inspector().getStore().containerId(),
+                                "the copy that was imported at %s is not a complete one of stopped nodes, so it may lack segments and appends from before the copying. Compare it with your sources, and run 'epochstore pin release %d'"
+                                        .formatted(Instant.ofEpochMilli(pin.createTimeMillis()), pin.pinId())));
     }
 
     private void verifyExtents(List<SegmentRow> segments) {

@@ -5,7 +5,7 @@ import io.epochstore.core.format.layout.CorruptObjectException;
 /**
  * One finding of a check.
  *
- * @param subject an object key, or {@code segment <id>}
+ * @param subject an object key, {@code segment <id>} or {@code container <id>}
  */
 public record Problem(Type type, String subject, String detail) {
     public static Problem of(CorruptObjectException damage) {
@@ -23,6 +23,8 @@ public record Problem(Type type, String subject, String detail) {
         /** The stored ranges of a segment omit or repeat an offset. */
         GAP,
         /** A key under a container's prefix is not one that Epochstore writes. */
-        UNKNOWN
+        UNKNOWN,
+        /** A container was imported from a copy that may lack acknowledged appends, and no operator has accepted that yet. */
+        UNPROVED
     }
 }

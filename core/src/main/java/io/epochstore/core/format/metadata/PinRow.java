@@ -32,6 +32,9 @@ public record PinRow(
     /** The id of the pin that every container has. It has no stored row, and its keys are the {@link QuarantineRow}s. */
     public static final long QUARANTINE_ID = 0;
 
+    /** The id of the pin that keeps nothing, and states that an imported copy may lack acknowledged operations. */
+    public static final long UNPROVED_COPY_ID = 2;
+
     static final PinRow QUARANTINE = of(
             QUARANTINE_ID, Holder.QUARANTINE, new PinSelector.ListedKeys(), "objects that may prove or undo a loss", 0);
 

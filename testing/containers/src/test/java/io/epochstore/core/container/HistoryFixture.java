@@ -9,6 +9,7 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.ImportRecords;
 import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.metadata.PinRow;
 import io.epochstore.core.history.HistoryReport;
 import io.epochstore.core.history.IdRenewal;
 import io.epochstore.core.history.NewHistory;
@@ -43,6 +44,11 @@ final class HistoryFixture {
     static void acceptRestore(TestCluster cluster) {
         new ImportRecords(cluster.store.getBackingStore(), CLUSTER.clusterId())
                 .append(cluster.environment.random().nextLong(1, Long.MAX_VALUE));
+    }
+
+    /** Does what an operator does when fsck reports that an imported copy may lack appends. */
+    static void acceptUnprovedCopy(TestCluster cluster, Container owner) {
+        cluster.await(owner.getPins().releasePin(PinRow.UNPROVED_COPY_ID));
     }
 
     static CompletableFuture<?> startImport(TestCluster cluster, String nodeId) {

@@ -206,6 +206,7 @@ class RestoreSimulationTest {
                 cluster.repairContainer(buckets);
                 cluster.sleepMillis(20_000);
             } else {
+                HistoryFixture.acceptUnprovedCopy(cluster, owner);
                 assertThat(cluster.runFsck().problems()).allMatch(problem -> problem.type() == Problem.Type.LEAKED);
             }
             if (!needsRepair && random.nextBoolean()) {

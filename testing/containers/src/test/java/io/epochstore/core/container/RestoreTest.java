@@ -1,6 +1,7 @@
 package io.epochstore.core.container;
 
 import static io.epochstore.core.container.HistoryFixture.acceptRestore;
+import static io.epochstore.core.container.HistoryFixture.acceptUnprovedCopy;
 import static io.epochstore.core.container.HistoryFixture.copyObjects;
 import static io.epochstore.core.container.HistoryFixture.importAndStartOpening;
 import static io.epochstore.core.container.HistoryFixture.restoreObjects;
@@ -20,9 +21,9 @@ import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.PackKey;
 import io.epochstore.core.recovery.SkippedEpochs;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.BucketLayout;
 import io.epochstore.repair.fsck.FsckReport;
+import io.epochstore.repair.fsck.Problem;
 import io.epochstore.simulator.StoreRequest;
 import java.util.Map;
 import java.util.Set;
@@ -105,6 +106,7 @@ class RestoreTest {
         cluster.repairContainer(buckets);
         cluster.sleepMillis(20_000);
         assertThat(container.getStatus().state()).isEqualTo(ContainerStatus.State.SERVING);
+        assertUnprovedCopy(cluster);
         return container;
     }
 
@@ -140,6 +142,7 @@ class RestoreTest {
         assertThat(readWithLostRanges(cluster, successor)).isEqualTo(expected + "new;new;");
         owner.close();
         cluster.await(successor.auditNow(Format.FIRST_EPOCH));
+        acceptUnprovedCopy(cluster, successor);
         assertThat(cluster.runFsck().problems()).isEmpty();
     }
 
@@ -302,6 +305,7 @@ class RestoreTest {
             cluster.await(restored.auditNow(Format.FIRST_EPOCH));
             cluster.await(restored.collectNow());
             assertThat(spareKeys).isNotEmpty().isSubsetOf(cluster.getObjects().keySet());
+            acceptUnprovedCopy(cluster, restored);
             assertThat(cluster.runFsck().problems()).isEmpty();
             // An imported container is not imported again.
             assertThat(cluster.readAll(importAndStartOpening(cluster, "successor"), writer))
@@ -338,17 +342,43 @@ class RestoreTest {
 
             assertThat(assertDiverged(cluster, importCopy(cluster), writer).getOffset())
                     .isZero();
-            expectUnreportedLoss(cluster);
+            assertReportedLoss(cluster);
         });
     }
 
     /** An operator who has no client with an earlier position also needs a report of the absent segment. */
-    private static void expectUnreportedLoss(TestCluster cluster) {
-        FsckReport report = cluster.runFsck();
-        assertThat(report.segments()).isEmpty();
-        KnownBug.expectFailure(
-                "bug-restore-discards-epoch-silently",
-                () -> assertThat(report.problems()).isNotEmpty());
+    private static void assertReportedLoss(TestCluster cluster) {
+        assertThat(cluster.runFsck().segments()).isEmpty();
+        assertUnprovedCopy(cluster);
+    }
+
+    private static void assertUnprovedCopy(TestCluster cluster) {
+        assertThat(cluster.runFsck().problems()).extracting(Problem::type).contains(Problem.Type.UNPROVED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "3, false", "3, true"})
+    void onlyTheCopyOfARunningOwnerIsReportedUntilItsRelease(int logBucketCount, boolean isStopped) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, logBucketCount);
+            Container owner = cluster.openContainer("original");
+            var _ = writeSegment(cluster, owner);
+            if (isStopped) {
+                cluster.await(owner.handOff());
+            }
+            owner.close();
+
+            Container restored = importCopy(cluster);
+
+            cluster.await(restored.getRemovals().scrubObjects(1));
+            if (!isStopped) {
+                cluster.repairContainer(buckets);
+                assertThat(cluster.findKeys("history/")).hasSize(1);
+                assertUnprovedCopy(cluster);
+                acceptUnprovedCopy(cluster, restored);
+            }
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
     }
 
     @ParameterizedTest
@@ -367,7 +397,7 @@ class RestoreTest {
             assertThat(assertDiverged(cluster, importCopy(cluster), writer).getOffset())
                     .isEqualTo(copiesLogFirst ? "restored;".length() : 0);
             if (!copiesLogFirst) {
-                expectUnreportedLoss(cluster);
+                assertReportedLoss(cluster);
             }
         });
     }
@@ -470,6 +500,7 @@ class RestoreTest {
             assertThat(segment.segmentId() == writer.segmentId()).isEqualTo(wasSkippingComplete);
             cluster.await(upgraded.auditNow(Format.FIRST_EPOCH));
             cluster.await(upgraded.collectNow());
+            acceptUnprovedCopy(cluster, upgraded);
             assertThat(spareKeys).isNotEmpty().isSubsetOf(cluster.getObjects().keySet());
             assertThat(cluster.runFsck().problems()).isEmpty();
         });

@@ -39,6 +39,7 @@ class StoredHistoriesTest {
                         .getNewSegmentId())
                 .isEqualTo(truck.segmentId());
         FixtureBucket.assertContent(cluster, container);
+        HistoryFixture.acceptUnprovedCopy(cluster, container);
         assertThat(cluster.runFsck().problems()).isEmpty();
     }
 
