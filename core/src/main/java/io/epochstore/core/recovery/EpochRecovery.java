@@ -203,6 +203,11 @@ final class EpochRecovery {
                 && position.journalOffset() >= sealedVersion.offset();
     }
 
+    /** See {@link Fences#waitForStoreClock}. */
+    void waitForStoreClock() {
+        logSequence.waitForStoreClock();
+    }
+
     /** Returns the journal slot after the last record that has been read. */
     JournalKey getNextJournalKey() {
         return epochRecord.snapshot().getJournalKey(journal.getTailOffset());

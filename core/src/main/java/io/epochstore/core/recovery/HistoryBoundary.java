@@ -264,7 +264,10 @@ public final class HistoryBoundary {
         Optional<EpochRecord> claim = EpochRecord.readIfIntact(store, epoch).filter(found -> !found.isTerminal());
         createFences(epoch, claim.map(found -> found.snapshot().placement()));
         Duration leaseDuration = claim.map(EpochRecord::leaseDuration).orElse(FenceLease.MAX_DURATION);
-        environment.scheduler().sleep(Fences.computeLeaseWait(leaseDuration));
+        if (leaseDuration.isPositive()) {
+            // No revocation stops the owner.
+            environment.scheduler().sleep(Fences.computeLeaseWait(leaseDuration).plus(Fences.STORE_CLOCK_WAIT));
+        }
     }
 
     private void createFences(long epoch, Optional<EpochPlacement> placement) {

@@ -108,6 +108,10 @@ final class LogSequence implements SlotSequence<StoredLogHeader> {
         return requireNonNull(observedCopies.get(offset));
     }
 
+    void waitForStoreClock() {
+        fences.waitForStoreClock();
+    }
+
     /** Blocks until a majority of the log's buckets have its fence. */
     void createFence() {
         loader.getQuorum().createFence(firstVersion.listLogCopies(0), fences);

@@ -482,6 +482,9 @@ public final class Takeover {
         Revocation revocation = callWitness(() -> attemptIds.isOwnClaim(recovery.getEpochRecord())
                 ? witness.revokeOwnClaim(recovery.getEpoch(), scheduler)
                 : witness.revokeEpoch(recovery.getEpoch(), scheduler));
+        if (!revocation.isRecorded() && !attemptIds.isOwnClaim(recovery.getEpochRecord())) {
+            recovery.waitForStoreClock();
+        }
         latestPosition = latestPosition.merge(revocation.position());
         verifyPosition(recovery, revocation.position());
         return revocation;

@@ -28,6 +28,7 @@ public final class SimulatedWitness {
     private final List<Runnable> resetListeners = new ArrayList<>();
     private Condition condition = Condition.AVAILABLE;
     private Duration writeInterval = Duration.ofMillis(2);
+    private boolean areWritesRefused;
     private long restoreCount;
     private long writeCount;
 
@@ -41,6 +42,11 @@ public final class SimulatedWitness {
 
     public void setCondition(Condition condition) {
         this.condition = condition;
+    }
+
+    /** Lets only reads succeed from now on, as in an unstable ensemble. */
+    public void refuseWrites() {
+        areWritesRefused = true;
     }
 
     public void setWriteInterval(Duration interval) {
@@ -94,6 +100,9 @@ public final class SimulatedWitness {
         @Override
         public boolean compareAndSet(List<Register> updates, List<Register> checked) {
             return executeRequest(() -> {
+                if (areWritesRefused) {
+                    throw new WitnessUnavailableException("the simulated witness refuses writes", null);
+                }
                 writeCount++;
                 boolean current = Stream.concat(updates.stream(), checked.stream())
                         .allMatch(update -> getRegister(update.containerId()).version() == update.version());

@@ -2,6 +2,7 @@ package io.epochstore.core.format.layout;
 
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ObjectContent;
+import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Futures;
@@ -16,11 +17,18 @@ import java.util.function.LongSupplier;
 
 /** Creates the {@linkplain FenceKey fences} of one contender, and reads them for an owner. Thread-safe; methods block unless they return a future. */
 public final class Fences {
+    /**
+     * How much later a lease ends if only the bucket's time shows its age: the owner's tolerance, the rounding of the time in the response to
+     * its PUT, and half a second for the differences between the bucket's servers.
+     */
+    public static final Duration STORE_CLOCK_WAIT = Duration.ofMillis(2 * ObjectStore.TIME_RESOLUTION_MILLIS + 500);
+
     /** By fence, the time from which the owner has no lease in its bucket. */
     private final Map<FenceKey, Long> leaseExpiryNanos = new ConcurrentHashMap<>();
 
     private final Duration leaseWait;
     private final LongSupplier nanoTime;
+    private volatile long addedWaitNanos;
 
     /** Creates the fences of a journal, or of a log whose leases have expired. */
     public Fences() {
@@ -39,6 +47,11 @@ public final class Fences {
         return leaseDuration.plus(leaseDuration.dividedBy(10));
     }
 
+    /** Extends all leases by {@link #STORE_CLOCK_WAIT}, because no revocation stops an owner whose own clocks have stopped. */
+    public void waitForStoreClock() {
+        addedWaitNanos = leaseWait.isPositive() ? STORE_CLOCK_WAIT.toNanos() : 0;
+    }
+
     /** Returns once {@code fence} exists. After its lease, the owner commits no slot that it stores later in that bucket. */
     public void ensureCreated(ContainerStore store, FenceKey fence) {
         if (!leaseExpiryNanos.containsKey(fence)) {
@@ -51,7 +64,7 @@ public final class Fences {
     /** Returns how long the owner may still have a lease for {@code fence}, or empty if this contender has not created it. */
     public Optional<Duration> findRemainingLease(FenceKey fence) {
         return Optional.ofNullable(leaseExpiryNanos.get(fence))
-                .map(expiryNanos -> Duration.ofNanos(Math.max(0, expiryNanos - nanoTime.getAsLong())));
+                .map(expiryNanos -> Duration.ofNanos(Math.max(0, expiryNanos + addedWaitNanos - nanoTime.getAsLong())));
     }
 
     /**

@@ -201,7 +201,13 @@ public final class EpochLog implements AutoCloseable {
         renewalRequests = new CancellableStore(store, scheduler);
         leases = buckets.stream()
                 .map(bucket -> new FenceLease(
-                        source.listFences(bucket), source.getLeaseDuration(), source::getWitnessSession, environment))
+                        source.listFences(bucket),
+                        store.buckets()
+                                .getBucket(store.buckets()
+                                        .locate(new LogKey(store.containerId(), epoch, 0, bucket).format())),
+                        source.getLeaseDuration(),
+                        source::getWitnessSession,
+                        environment))
                 .toList();
     }
 

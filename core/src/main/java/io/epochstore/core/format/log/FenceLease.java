@@ -6,6 +6,7 @@ import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.core.format.layout.FencedException;
 import io.epochstore.core.format.layout.Fences;
+import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
@@ -13,6 +14,7 @@ import io.epochstore.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A probe that finds no fence covers every PUT whose response arrives within the lease's duration from the probe's start,
  * since a contender waits longer than that between its fence and its read of the log's end. This depends on clocks, so a lease
- * is valid only within one session of the witness, in which the contender's revocation stops the owner too.
+ * is valid only within one session of the witness, in which the contender's revocation stops the owner too. Whoever fences
+ * without a revocation waits until the bucket's own time, which the PUT's response states, has ended the lease.
  */
 public final class FenceLease {
     /** The session of a witness that is unavailable. No lease is valid in it. */
@@ -39,12 +42,18 @@ public final class FenceLease {
     private static final Duration MAX_FAST_READ_LATENCY = Duration.ofMillis(13);
 
     /** The result fails with {@link FencedException} if a fence exists. */
-    record Probe(long startNanos, long startMillis, long session, CompletableFuture<Void> result) {}
+    record Probe(
+            long startNanos,
+            long startMillis,
+            OptionalLong startStoreMillis,
+            long session,
+            CompletableFuture<Void> result) {}
 
     private final List<FenceKey> fences;
     private final long durationNanos;
     private final LongSupplier witnessSession;
     private final Clock clock;
+    private final ObjectStore bucket;
     private final Scheduler scheduler;
 
     /** The latest probe that has found no fence, as of the last call. */
@@ -52,7 +61,14 @@ public final class FenceLease {
 
     private @Nullable Probe renewal;
 
-    FenceLease(List<FenceKey> fences, Duration duration, LongSupplier witnessSession, Environment environment) {
+    /** {@code bucket} is that of the log copy, and supplies only its time. */
+    FenceLease(
+            List<FenceKey> fences,
+            ObjectStore bucket,
+            Duration duration,
+            LongSupplier witnessSession,
+            Environment environment) {
+        this.bucket = bucket;
         this.fences = fences;
         this.durationNanos = duration.toNanos();
         this.witnessSession = witnessSession;
@@ -105,15 +121,27 @@ public final class FenceLease {
     @Nullable
     Probe findCoveringProbe() {
         collectRenewal();
-        if (isValid(succeeded, durationNanos)) {
-            return succeeded;
-        }
-        return isValid(renewal, durationNanos) ? renewal : null;
+        Probe probe = isValid(succeeded, durationNanos) ? succeeded : renewal;
+        return probe != null && isValid(probe, durationNanos) && !isExpiredInStore(probe) ? probe : null;
+    }
+
+    /** An estimate can rise by the resolution of the store's time without any pause of this node. */
+    private boolean isExpiredInStore(Probe probe) {
+        OptionalLong nowMillis = bucket.estimateTimeMillis();
+        return nowMillis.isPresent()
+                && (probe.startStoreMillis().isEmpty()
+                        || nowMillis.getAsLong() - probe.startStoreMillis().getAsLong()
+                                >= durationNanos / 1_000_000 + ObjectStore.TIME_RESOLUTION_MILLIS);
     }
 
     /** Starts a probe. Without a clock or a witness, it covers the PUTs that have succeeded before this call. */
     Probe startProbe(ContainerStore store) {
-        return new Probe(clock.nanoTime(), clock.currentTimeMillis(), witnessSession.getAsLong(), probeFences(store));
+        return new Probe(
+                clock.nanoTime(),
+                clock.currentTimeMillis(),
+                bucket.estimateTimeMillis(),
+                witnessSession.getAsLong(),
+                probeFences(store));
     }
 
     private CompletableFuture<Void> probeFences(ContainerStore store) {

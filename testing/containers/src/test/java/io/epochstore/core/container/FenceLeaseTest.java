@@ -141,7 +141,7 @@ class FenceLeaseTest {
             cluster.interruptRepair(buckets);
 
             assertThat(times).hasSize(2);
-            assertThat(times.getLast().minus(times.getFirst())).isGreaterThan(Duration.ofMillis(550));
+            assertThat(times.getLast().minus(times.getFirst())).isGreaterThan(Duration.ofMillis(3000));
         });
     }
 
@@ -170,6 +170,33 @@ class FenceLeaseTest {
             if (fault == SuspensionFault.OTHER_WITNESS) {
                 node.setClockSkew(Duration.ZERO);
             }
+
+            cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, cluster.startAppend(zombie, writer.newAppend(2, "y")));
+        });
+    }
+
+    /** The owner's witness works, and has no revocation. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownerWhoseClocksHaveStoppedAcknowledgesNothingAfterFencesWithoutARevocation(boolean isRepair) {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 0);
+            cluster.store.setLatencyModel(_ -> Duration.ofMillis(20));
+            cluster.useWitness();
+            SimulatedProcess node = cluster.simulation.startProcess("zombie");
+            Container zombie = cluster.openContainer(node);
+            Writer writer = cluster.createSegment(zombie, "a");
+            cluster.sleepMillis(2000);
+            cluster.append(zombie, writer.newAppend(1, "x"));
+            node.suspend();
+            if (isRepair) {
+                cluster.interruptRepair(buckets);
+            } else {
+                cluster.useWitness().refuseWrites();
+                cluster.openContainer("next").close();
+                cluster.injectFault(request -> request.key().contains("/log/"), new StoreFault.OverwriteObject());
+            }
+            node.resume();
 
             cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, cluster.startAppend(zombie, writer.newAppend(2, "y")));
         });
