@@ -40,6 +40,8 @@ A rejected PUT of the checkpoint itself also ended the epoch. The owner's sessio
 A handoff already waits in that state, and no successor could read the log.
 
 - **Failed attempt:** a retry loop above the sessions lost the request's class and its cancellation.
-- **Rejected:** repeating it before the outage is noticed. A 403 that is particular to one node would then delay the takeover by a healthy one.
-- **Open:** a rejection in those first seconds, about 4 for an idle node, still discards the log, as do a crash and the two cases of a handoff above.
-- **Tests:** in `LogCopyDamageTest`, `ownerKeepsTheLogOfALostBucketWhileItsCheckpointIsRejected`, and the expected failure `ownerKeepsItsLogIfACheckpointIsRejectedBeforeItNoticesTheLoss`.
+- **Before the loss is noticed,** a rejection still discarded the log, and an emptied bucket that answers is never noticed. Repeating the PUT without limit would let a 403 that is particular to one node delay the takeover.
+  So a rejection now starts the GET that waives a handoff's checkpoint, and ends the epoch only once that has found the last slot.
+- **Cost:** with one separate log bucket, a rejected checkpoint ends the epoch up to 2 s later.
+- **Limit:** a crash, and the two cases of a handoff above, still lose the only copy.
+- **Tests:** in `LogCopyDamageTest`, `ownerKeepsTheLogOfALostBucketWhileItsCheckpointIsRejected`, `ownerKeepsItsLogIfACheckpointIsRejectedBeforeItNoticesTheLoss` and `rejectedCheckpointEndsTheEpochIfTheOnlyLogBucketHasTheLog`.

@@ -7,9 +7,12 @@ import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.write.checkpoint.Checkpointer;
+import io.epochstore.objectstore.RetryPolicy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -17,6 +20,10 @@ import java.util.concurrent.CompletableFuture;
  * gets no payloads, so the loss of one log bucket would otherwise lose them. Confined to the container's executor.
  */
 final class HandoffCheckpoint {
+    /** How long a probe's result applies to rejected PUTs. It covers the delay before the next attempt of each. */
+    private static final Duration PROBE_VALIDITY =
+            RetryPolicy.UNLIMITED.maxDelay().multipliedBy(2);
+
     private final EpochContext context;
     private final CommittedState state;
     private final Checkpointer checkpointer;
@@ -25,6 +32,8 @@ final class HandoffCheckpoint {
     private final List<CompletableFuture<Void>> waits = new ArrayList<>();
 
     private boolean probeRunning;
+    private volatile boolean isProbeRequested;
+    private volatile OptionalLong logFoundNanos = OptionalLong.empty();
 
     HandoffCheckpoint(EpochContext context, CommittedState state, Checkpointer checkpointer) {
         this.context = context;
@@ -45,11 +54,19 @@ final class HandoffCheckpoint {
                         || (placement.logBuckets().size() == 1 && buckets.isReachable(placement.journalBucket())));
     }
 
-    /** Returns whether only a checkpoint by this owner can save its live log. Thread-safe. */
+    /**
+     * Returns whether possibly only a checkpoint by this owner can save its live log. The loss of a bucket is noticed late, and that of its
+     * objects never, so this requests a probe, and holds until one has found the log. Thread-safe.
+     */
     boolean holdsLastLogCopy() {
-        return context.mayBeLogLost()
-                && isRequired()
-                && !state.getSnapshot().log().isEmpty();
+        if (!isRequired() || state.getSnapshot().log().isEmpty()) {
+            return false;
+        }
+        long nowNanos = context.environment().clock().nanoTime();
+        boolean isLogFound =
+                logFoundNanos.stream().anyMatch(foundNanos -> nowNanos - foundNanos < PROBE_VALIDITY.toNanos());
+        isProbeRequested = !isLogFound;
+        return !isLogFound || context.mayBeLogLost();
     }
 
     /** Completes when everything committed before this call is in the tables, or that is waived. */
@@ -65,13 +82,13 @@ final class HandoffCheckpoint {
     /** Call it periodically. A container whose checkpoints stall must still move, once a read has shown that its log is stored. */
     void reviewWaits() {
         waits.removeIf(CompletableFuture::isDone);
-        if (waits.isEmpty()) {
-            return;
-        }
-        if (!isRequired()) {
+        if (!waits.isEmpty() && !isRequired()) {
             endWaits();
-        } else if (checkpointer.isLate() && !probeRunning && !context.mayBeLogLost()) {
+        }
+        boolean isWaivable = !waits.isEmpty() && checkpointer.isLate();
+        if ((isWaivable || isProbeRequested) && !probeRunning && !context.mayBeLogLost()) {
             probeRunning = true;
+            isProbeRequested = false;
             List<LiveChunk> log = state.getSnapshot().log();
             // An inherited chunk has no copy in memory.
             Optional<LogKey> lastSlot = log.reversed().stream()
@@ -85,6 +102,10 @@ final class HandoffCheckpoint {
             context.startTask("probe-log", () -> lastSlot.map(context::probeKey).orElse(true), isStored -> {
                 probeRunning = false;
                 if (isStored) {
+                    logFoundNanos =
+                            OptionalLong.of(context.environment().clock().nanoTime());
+                }
+                if (isStored && isWaivable) {
                     endWaits();
                 }
             });

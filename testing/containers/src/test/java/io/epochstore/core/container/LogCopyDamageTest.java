@@ -29,7 +29,6 @@ import io.epochstore.core.format.layout.Rereader;
 import io.epochstore.core.read.range.ExtentReader;
 import io.epochstore.core.tools.inspect.RetirementCheck;
 import io.epochstore.core.tools.inspect.StoredSegment;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.repair.fsck.Fsck;
@@ -472,20 +471,40 @@ class LogCopyDamageTest {
         });
     }
 
-    @Test
-    void ownerKeepsItsLogIfACheckpointIsRejectedBeforeItNoticesTheLoss() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ownerKeepsItsLogIfACheckpointIsRejectedBeforeItNoticesTheLoss(boolean isBucketReachable) {
         runScenario(cluster -> {
             SimulatedBuckets buckets = cluster.useBuckets(1, 1);
             Container owner = cluster.openContainer("owner");
-            var _ = appendAndLoseLogBucket(cluster, buckets, owner);
+            Writer writer = appendAndLoseLogBucket(cluster, buckets, owner);
+            if (isBucketReachable) {
+                buckets.restoreBucket();
+            }
+            cluster.injectFault(request -> request.operation() == StoreRequest.Operation.CREATE, REJECTION);
+
+            CompletableFuture<Void> checkpoint = owner.checkpointNow();
+            cluster.sleepMillis(20_000);
+
+            assertThat(owner.getTermination()).isNotDone();
+            cluster.clearFaults();
+            cluster.await(checkpoint);
+            assertThat(cluster.readAll(owner, writer)).isEqualTo("one");
+        });
+    }
+
+    @Test
+    void rejectedCheckpointEndsTheEpochIfTheOnlyLogBucketHasTheLog() {
+        runScenario(cluster -> {
+            cluster.useBuckets(1, 1);
+            Container owner = cluster.openContainer("owner");
+            cluster.append(owner, cluster.createSegment(owner, "a").newAppend(1, "one"));
             cluster.injectFault(request -> request.operation() == StoreRequest.Operation.CREATE, REJECTION);
 
             var _ = owner.checkpointNow();
-            cluster.sleepMillis(20_000);
+            cluster.sleepMillis(2000);
 
-            KnownBug.expectFailure(
-                    "bug-rejected-log-put-discards-log",
-                    () -> assertThat(owner.getTermination()).isNotDone());
+            assertThat(owner.getTermination()).isDone();
             cluster.assertFailedWith(owner, ObjectStoreException.class);
         });
     }
