@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -257,6 +258,35 @@ class ProtectionEndToEndTest {
             runCommand(ExitCodes.CONFLICT, "segment", "recover", "trucks/17", server);
             client.deleteSegment(copyId).join();
             runCommand(ExitCodes.CONFLICT, "segment", "recover", "trucks/17", server);
+        }
+    }
+
+    @Test
+    void copyWhoseOwnAppendsEndLikeItsGrownSourceIsNoCompleteRecovery(@TempDir Path directory)
+            throws InterruptedException {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
+            EpochstoreClient client = cluster.client();
+            String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
+            BiConsumer<String, String> appendText = (name, text) -> {
+                long segmentId = client.getSegmentInfo(name).join().segmentId();
+                try (SegmentWriter writer = client.openWriter(segmentId).join()) {
+                    writer.append(text.getBytes(UTF_8)).join();
+                }
+            };
+            long sourceId = client.createSegment("source").join().segmentId();
+            appendText.accept("source", "history");
+            client.truncateSegment(sourceId, 1).join();
+            String[] recover = {"segment", "recover", "source", "--as=copy", server};
+            runCommand(0, recover);
+            String padding = " ".repeat(3 << 20);
+            appendText.accept("source", padding);
+            appendText.accept("copy", padding);
+            runCommand(0, recover);
+
+            appendText.accept("source", "a" + padding);
+            appendText.accept("copy", "b" + padding);
+
+            runCommand(ExitCodes.CONFLICT, recover);
         }
     }
 

@@ -2,17 +2,18 @@ package io.epochstore.cli;
 
 import static io.epochstore.cli.RepairEndToEndTest.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.RemovalClient;
 import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentSelector;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.RuleStore;
 import io.epochstore.core.api.SegmentRule;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.s3.StoreUri;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -113,17 +114,23 @@ class SelectionEndToEndTest {
     }
 
     @Test
-    void erasureReachesOrNamesARecoveredCopy() {
+    void erasureFailsWhileARecoveredCopyRemains() {
         client.createSegment("taxis/1").join();
         runCommand(0, "segment", "delete", "taxis/1", server);
         runCommand(0, "segment", "recover", "taxis/1", "--as=copies/1", server);
 
-        String output = runCommand(0, "segment", "erase", "taxis/1", "--yes", server);
+        runCommand(0, "segment", "delete", "copies/1", server);
+        runCommand(0, "segment", "recover", "copies/1", "--as=copies/2", server);
+        RemovalClient removals = client.getRemovals();
 
-        boolean copyRemains = client.listSegments("copies/").findAny().isPresent();
-        KnownBug.expectFailure(
-                "bug-erasure-misses-copies",
-                () -> assertThat(!copyRemains || output.contains("copies/1")).isTrue());
+        runCommand(ExitCodes.CONFLICT, "segment", "erase", "--prefix=taxis/", "--dry-run", server);
+        runCommand(ExitCodes.CONFLICT, "segment", "erase", "taxis/1", "--yes", server);
+
+        assertThat(removals.listRecoverable(SegmentSelector.ofName("taxis/1"))).isEmpty();
+        assertThatThrownBy(
+                        () -> removals.verifyNoCopies(removals.planErasure(List.of(SegmentSelector.ofName("taxis/1")))))
+                .hasMessageContaining("'copies/1', 'copies/2'");
+        runCommand(0, "segment", "erase", "taxis/1", "--prefix=copies/", "--yes", server);
     }
 
     @Test

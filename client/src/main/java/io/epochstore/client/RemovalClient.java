@@ -56,8 +56,9 @@ public final class RemovalClient {
     /** A segment that exists or is recoverable, with the number of its bytes that are either. */
     public record ErasedSegment(long segmentId, String name, long byteCount) {}
 
-    /** The segments that an erasure will discard, and the containers whose objects it will then rewrite. */
-    public record ErasurePlan(List<ErasedSegment> segments, List<Integer> containerIds) {}
+    /** The segments that an erasure of {@code selectors} will discard, and the containers whose objects it will then rewrite. */
+    public record ErasurePlan(
+            List<ErasedSegment> segments, List<Integer> containerIds, List<SegmentSelector> selectors) {}
 
     /**
      * The totals of the segments whose names start with {@code prefix}, without those of a longer prefix in the same result.
@@ -161,7 +162,7 @@ public final class RemovalClient {
                 }
             }
         }
-        return new ErasurePlan(List.copyOf(segments.values()), List.copyOf(containerIds));
+        return new ErasurePlan(List.copyOf(segments.values()), List.copyOf(containerIds), List.copyOf(selectors));
     }
 
     /**
@@ -170,6 +171,7 @@ public final class RemovalClient {
      * {@linkplain ClientConfig#setMaintenanceTimeout maintenance timeout}.
      *
      * @param onContainerScrubbed runs once for each container of the plan
+     * @throws RequestRefusedException afterwards, as {@link #verifyNoCopies} does
      */
     public void eraseSegments(ErasurePlan plan, Runnable onContainerScrubbed) {
         calls.runPipelined(
@@ -193,6 +195,25 @@ public final class RemovalClient {
                                 .setAuditToken(calls.createToken())
                                 .build()),
                 response -> onContainerScrubbed.run());
+        verifyNoCopies(plan);
+    }
+
+    /**
+     * Searches all containers for existing and recoverable segments outside {@code plan} that a restore or recovery has copied from a selected
+     * name, directly or not. An erasure does not delete them, since they may have appends of their own.
+     *
+     * @throws RequestRefusedException with {@link ErrorReason#SEGMENT_EXISTS} and their names, if there is one
+     */
+    public void verifyNoCopies(ErasurePlan plan) {
+        List<String> names = new CopySearch(
+                        client, calls, name -> plan.selectors().stream().anyMatch(selector -> selector.selects(name)))
+                .findCopyNames();
+        if (!names.isEmpty()) {
+            throw new RequestRefusedException(
+                    ErrorReason.SEGMENT_EXISTS,
+                    "%s existing or recoverable segments are copies of selected ones, and keep their bytes; erase them too: '%s'"
+                            .formatted(names.size(), String.join("', '", names)));
+        }
     }
 
     /** Sums the segments under {@code prefix}, grouped by their names up to the {@code depth}-th slash that follows it. */

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * @param importId is also the id of the only writer that the segment accepts. A later process continues the import with the same id
  */
 public record SegmentImport(EpochstoreClient client, UUID importId) {
-    private static final long FIRST_RETENTION_VERSION = 1;
+    static final long FIRST_RETENTION_VERSION = 1;
 
     /** Creates the segment or continues its import, and returns its state. Fails with {@code SEGMENT_EXISTS} if the name has another segment. */
     public CompletableFuture<SegmentInfo> begin(String name, long startOffset) {
@@ -47,6 +47,16 @@ public record SegmentImport(EpochstoreClient client, UUID importId) {
                 .importMetadata(request.setCreationToken(getToken()).build());
     }
 
+    /**
+     * Records that the segment's bytes below {@code copiedOffset} are those of {@code sourceName}. Call it before the first append, so that
+     * an erasure of that name finds the copy.
+     */
+    public CompletableFuture<Void> recordOrigin(long segmentId, String sourceName, long copiedOffset) {
+        return importMetadata(ImportMetadataRequest.newBuilder()
+                .setSegmentId(segmentId)
+                .addAttributes(new CopyOrigin(getToken(), sourceName, copiedOffset).toAttribute()));
+    }
+
     /** Seals the segment if {@code seal}, sets its policy, and admits other callers. */
     public CompletableFuture<SegmentInfo> finish(long segmentId, boolean seal, RetentionPolicy retention) {
         return client.setRetention(SetRetentionRequest.newBuilder()
@@ -62,7 +72,7 @@ public record SegmentImport(EpochstoreClient client, UUID importId) {
                         : CompletableFuture.completedFuture(segment));
     }
 
-    private long getToken() {
+    long getToken() {
         return importId.getLeastSignificantBits();
     }
 }

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,6 @@ final class SegmentRecovery {
     private static final int MAX_BOUNDARIES_PER_READ = 64;
 
     private static final int MAX_PENDING_READS = 16;
-    private static final int MAX_COMPARED_BYTES = 16 << 10;
     private static final int MAX_DELETIONS_PER_REQUEST = 1024;
 
     private static final Comparator<ImportedAttribute> EXPORT_ORDER = Comparator.comparing(
@@ -57,7 +57,7 @@ final class SegmentRecovery {
             UnaryMethod.ofQuery(ProtectionServiceGrpc.getListCommitTimesMethod(), ListCommitTimesResponse::getError);
     private static final UnaryMethod<ReadRecoverableRequest, ReadRecoverableResponse> READ =
             UnaryMethod.ofQuery(ProtectionServiceGrpc.getReadRecoverableMethod(), SegmentRecovery::findReadError);
-    private static final UnaryMethod<ExportAttributesRequest, ExportAttributesResponse> EXPORT_ATTRIBUTES =
+    static final UnaryMethod<ExportAttributesRequest, ExportAttributesResponse> EXPORT_ATTRIBUTES =
             UnaryMethod.ofQuery(ProtectionServiceGrpc.getExportAttributesMethod(), ExportAttributesResponse::getError);
 
     private final EpochstoreClient client;
@@ -95,10 +95,12 @@ final class SegmentRecovery {
             if (copiedOffset > source.startOffset()) {
                 deleteStaleAttributes(segmentId);
             }
+            calls.awaitResult(requests.recordOrigin(segmentId, source.name(), source.startOffset()));
             for (long offset = source.startOffset(); offset < endOffset; ) {
                 offset = copyPage(offset, writer, onBytesCopied);
             }
             copyAttributesAndWriters(segmentId);
+            calls.awaitResult(requests.recordOrigin(segmentId, source.name(), copiedOffset));
             // The source's policy may be the mistake that is being undone.
             SegmentInfo copy =
                     calls.awaitResult(requests.finish(segmentId, /* seal= */ false, RetentionPolicy.KEEP_ALL));
@@ -116,29 +118,50 @@ final class SegmentRecovery {
                     copy.name(),
                     "the source has lost further bytes since, or the copy was truncated or got a retention policy too early");
         }
-        if (!hasSameLastBytes(copy)) {
+        if (!hasSameBytes(copy)) {
             throw newConflict(copy.name(), "its recovery ended earlier, and other bytes were appended to it");
         }
         return copy;
     }
 
-    /** Compares the end of the range that both segments have, since the copy does not record where its own appends begin. */
-    private boolean hasSameLastBytes(SegmentInfo copy) {
+    /** Compares the range that both segments have, except for the part that the copy's origin vouches for. An earlier client has recorded none. */
+    private boolean hasSameBytes(SegmentInfo copy) {
         long commonEndOffset = Math.min(copy.length(), endOffset);
-        int length = (int) Math.min(commonEndOffset - source.startOffset(), MAX_COMPARED_BYTES);
-        if (length == 0) {
-            return true;
+        int copyContainerId = Routing.getContainerOfSegment(copy.segmentId());
+        ExportAttributesRequest.Builder request = ExportAttributesRequest.newBuilder()
+                .setSegmentId(copy.segmentId())
+                .setEndOffset(copy.length());
+        // Only the first page follows a checkpoint.
+        calls.awaitResult(calls.sendRequest(copyContainerId, EXPORT_ATTRIBUTES, request.build()));
+        request.setPrevious(CopyOrigin.PRECEDING_KEY);
+        long startOffset = calls
+                .awaitResult(calls.sendRequest(copyContainerId, EXPORT_ATTRIBUTES, request.build()))
+                .getAttributesList()
+                .stream()
+                .flatMap(attribute -> CopyOrigin.parseAttribute(attribute).stream())
+                .filter(origin -> origin.importToken() == requests.getToken())
+                .mapToLong(CopyOrigin::copiedOffset)
+                .findFirst()
+                .orElse(source.startOffset());
+        if (startOffset < commonEndOffset) {
+            // ReadRecoverable returns only bytes that a listing has checkpointed.
+            listCommitTimes(commonEndOffset - 1);
         }
-        // ReadRecoverable returns only bytes that a listing has checkpointed.
-        listCommitTimes(commonEndOffset - length);
-        ReadRecoverableRequest read = ReadRecoverableRequest.newBuilder()
-                .setSegmentId(source.segmentId())
-                .setOffset(commonEndOffset - length)
-                .setLength(length)
-                .build();
-        return calls.awaitResult(calls.sendRequest(containerId, READ, read))
-                .getData()
-                .equals(calls.awaitResult(client.read(copy.segmentId(), read.getOffset(), length)));
+        for (long offset = startOffset; offset < commonEndOffset; offset += MAX_READ_BYTES) {
+            int length = (int) Math.min(commonEndOffset - offset, MAX_READ_BYTES);
+            CompletableFuture<ByteString> copied = client.read(copy.segmentId(), offset, length);
+            ReadRecoverableRequest read = ReadRecoverableRequest.newBuilder()
+                    .setSegmentId(source.segmentId())
+                    .setOffset(offset)
+                    .setLength(length)
+                    .build();
+            if (!calls.awaitResult(calls.sendRequest(containerId, READ, read))
+                    .getData()
+                    .equals(calls.awaitResult(copied))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static RequestRefusedException newConflict(String name, String cause) {
@@ -220,6 +243,9 @@ final class SegmentRecovery {
         PeekingIterator<ImportedAttribute> current =
                 Iterators.peekingIterator(scanAttributes(source.segmentId(), endOffset));
         Iterator<ImportedAttribute> stale = Iterators.filter(scanAttributes(segmentId, copiedOffset), copied -> {
+            if (copied.getNamespaceId() == CopyOrigin.NAMESPACE) {
+                return false;
+            }
             while (current.hasNext() && EXPORT_ORDER.compare(current.peek(), copied) < 0) {
                 current.next();
             }

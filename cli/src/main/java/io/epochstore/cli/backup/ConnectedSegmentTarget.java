@@ -18,8 +18,8 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 
-/** Restores segments through the Java client. */
-record ConnectedSegmentTarget(EpochstoreClient client) implements SegmentTarget {
+/** Restores the segment {@code sourceName} of a backup through the Java client. */
+record ConnectedSegmentTarget(EpochstoreClient client, String sourceName) implements SegmentTarget {
     @Override
     public Copy beginImport(String name, long startOffset, UUID importId) {
         var requests = new SegmentImport(client, importId);
@@ -64,6 +64,9 @@ record ConnectedSegmentTarget(EpochstoreClient client) implements SegmentTarget 
 
     @Override
     public Writer openWriter(long segmentId, UUID writerId) {
+        new SegmentImport(client, writerId)
+                .recordOrigin(segmentId, sourceName, 0)
+                .join();
         SegmentWriter writer = client.openWriter(segmentId, writerId).join();
         return new Writer() {
             @Override

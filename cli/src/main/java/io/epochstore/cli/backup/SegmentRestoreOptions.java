@@ -84,7 +84,7 @@ final class SegmentRestoreOptions {
                                 backup,
                                 source.version(),
                                 segment,
-                                new ConnectedSegmentTarget(client),
+                                new ConnectedSegmentTarget(client, segment.name()),
                                 repository.getEnvironment(),
                                 copy.getProgress()));
             }

@@ -83,7 +83,9 @@ public final class EraseCommand implements Runnable {
                     && !plan.segments().isEmpty()) {
                 confirmation.confirmChange("irrecoverably erase " + effect);
             }
-            if (!confirmation.isDryRun()) {
+            if (confirmation.isDryRun()) {
+                client.getRemovals().verifyNoCopies(plan);
+            } else {
                 var scrubbedCount = new AtomicInteger();
                 try (var _ = new ProgressReporter(
                         command,
