@@ -5,5 +5,8 @@
 - **Cause:** nothing in the repository showed a reader, and prunes read no rules.
 - **Fix:** readers create a marker and then a catalog, and `PruneGuard` compares the held segments of a backup with those of the next.
 - **Cost:** a restore or verification writes two objects, and a prune lists the markers.
-- **Open:** a hold protects backups only from the next backup on, since a prune does not contact the cluster.
+- **A hold after the latest backup** was unknown to a prune. A backup now records its store's URIs, a prune reads the holds there, and a follower asks the nodes. If they are unreadable, every segment counts as held.
+- **Rejected:** a required `--store` breaks every scheduled prune, and an optional one leaves the loss as the default. A follower that reads the store would recover every container every 20 s.
+- **Cost:** a prune without access to the store needs `--offline` to drop the last copy of removed bytes.
+- **Test of that:** `BackupTest.pruneKeepsTheOnlyCopyOfBytesThatAreHeldSinceTheLatestBackup`, `pruneWithoutTheCurrentHoldsKeepsOnlyTheLastCopyOfRemovedBytes`, and `BackupEndToEndTest.pruneAppliesAHoldThatFollowsTheLatestBackup`.
 - **Test:** `BackupTest.followerKeepsALeasedBackupUntilItsReaderEndsOrTheLeaseExpires`, `pruneThatHasNotSeenALeaseSelectsAgain`, `pruneKeepsTheBackupsWithTheOnlyCopyOfHeldBytes`.

@@ -2,6 +2,7 @@ package io.epochstore.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import io.epochstore.backup.copy.ChunkCopier;
 import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.CopySettings;
@@ -19,6 +20,7 @@ import io.epochstore.runtime.Parallel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,15 +39,25 @@ public final class BackupCreator {
     /** How often another process may publish a backup first. From the second on, that backup has pinned after this one began. */
     private static final int MAX_CONFLICTS = 8;
 
+    /** The bytes of earlier backups that a backup reads again by default, and one of a {@link Follower}. */
+    private static final long DEFAULT_RECHECK_BYTES = 1L << 30;
+
+    private static final long FOLLOWER_RECHECK_BYTES = 16L << 20;
+
+    /** A limit on the rate lowers those defaults to this many seconds of it. */
+    private static final int MAX_RECHECK_SECONDS = 2;
+
     private final Repository repository;
     private final SourceCluster source;
     private final Environment environment;
     private final PinSettings pinSettings;
     private final Progress progress;
     private final ChunkCopier copier;
+    private final long maxDefaultRecheckBytes;
     private volatile @Nullable PinLease currentLease;
     private volatile boolean cancelled;
     private boolean isTakeoverAllowed;
+    private OptionalLong recheckBytes = OptionalLong.empty();
 
     public BackupCreator(
             Repository repository,
@@ -58,6 +70,9 @@ public final class BackupCreator {
         this.pinSettings = pinSettings;
         this.progress = progress;
         environment = repository.getEnvironment();
+        maxDefaultRecheckBytes = settings.maxBytesPerSecond() == 0
+                ? Long.MAX_VALUE
+                : LongMath.saturatedMultiply(settings.maxBytesPerSecond(), MAX_RECHECK_SECONDS);
         copier = new ChunkCopier(repository.getIdentity().clusterId(), environment, settings, progress);
     }
 
@@ -73,6 +88,15 @@ public final class BackupCreator {
     /** Lets the next backup follow one of another store of the cluster, which otherwise throws {@link ForeignRepositoryException}. */
     public void allowTakeover() {
         isTakeoverAllowed = true;
+    }
+
+    /** Sets how many bytes of the chunks that it shares with the previous backup each backup verifies, on average. */
+    public void setRecheckBytes(long byteCount) {
+        recheckBytes = OptionalLong.of(byteCount);
+    }
+
+    SourceCluster getSource() {
+        return source;
     }
 
     /**
@@ -92,6 +116,10 @@ public final class BackupCreator {
         // The base is read before the pins are created, so that no pinned version precedes it.
         Catalog base = repository.readCatalog();
         var work = new Work(base);
+        var recheck = new RecheckSample(
+                recheckBytes.orElse(
+                        Math.min(maxDefaultRecheckBytes, mayShare ? DEFAULT_RECHECK_BYTES : FOLLOWER_RECHECK_BYTES)),
+                environment.random());
         for (int conflictCount = 0; mayShare || conflictCount < MAX_CONFLICTS; ) {
             base.verifyNotPromoted();
             try (var lease =
@@ -100,7 +128,7 @@ public final class BackupCreator {
                 if (cancelled) {
                     throw new CancellationException("the backup was cancelled");
                 }
-                Optional<Backup> backup = runAttempt(lease, base, work, conflictCount >= MAX_CONFLICTS);
+                Optional<Backup> backup = runAttempt(lease, base, work, recheck, conflictCount >= MAX_CONFLICTS);
                 if (backup.isPresent()) {
                     isTakeoverAllowed = false;
                     return backup.get();
@@ -130,7 +158,8 @@ public final class BackupCreator {
      *
      * @param sharesLatest whether to return the latest backup, which has pinned after the start of {@link #createBackup()}
      */
-    private Optional<Backup> runAttempt(PinLease lease, Catalog base, Work work, boolean sharesLatest) {
+    private Optional<Backup> runAttempt(
+            PinLease lease, Catalog base, Work work, RecheckSample recheck, boolean sharesLatest) {
         long startTimeMillis = environment.clock().currentTimeMillis();
         List<PinnedVersion> versions = lease.pinContainers(repository.listContainerIds());
         List<Integer> addedChunkBuckets;
@@ -148,8 +177,9 @@ public final class BackupCreator {
                 return Optional.empty();
             }
             attemptNumber = registration.get().number();
+            repository.recordSourceUris(source.getStoreUris());
             BucketRecord buckets = source.readBuckets();
-            if (!copyContainers(lease, containers, work)) {
+            if (!copyContainers(lease, containers, work, recheck)) {
                 return Optional.empty();
             }
             addedChunkBuckets = listAddedChunkBuckets(buckets, work);
@@ -218,12 +248,18 @@ public final class BackupCreator {
     }
 
     /** Returns whether all of {@code containers} are copied completely. */
-    private boolean copyContainers(PinLease lease, List<ContainerBackup> containers, Work work) {
+    private boolean copyContainers(PinLease lease, List<ContainerBackup> containers, Work work, RecheckSample recheck) {
         Consumer<ChunkReference> onPlanned = chunk -> {
             progress.addPlanned(chunk.sizeBytes());
             work.added().addPlanned(chunk.sizeBytes());
         };
         forEachContainer(containers, container -> container.copyTables(onPlanned));
+        Parallel.forEach(
+                environment.scheduler(),
+                "recheck-container",
+                recheck.getConcurrency(),
+                recheck.shuffleElements(containers),
+                container -> container.recheckSharedChunks(recheck));
         var deadline = new ScanDeadline(environment.clock(), pinSettings.maxScanDuration());
         return !mapContainers(repository.listContainerIds(), containerId -> {
                     PartialCopy copy = containers.get(containerId).copyDataChunks(deadline);

@@ -202,7 +202,6 @@ public final class ClusterRestore {
                         objects,
                         buckets.getRecord(),
                         inPlace));
-        promotion.ifPresent(directory -> copySpareChunks(directory.generation(), pending, objects));
         forEachVersion(pending, version -> copyLostAndFound(version, objects, buckets.getRecord(), inPlace));
         List<HistoryReport> reports =
                 mapContainers(pending, container -> commitContainer(container, buckets.getRecord(), inPlace));
@@ -372,26 +371,6 @@ public final class ClusterRestore {
                 .warn("The promoted cluster has a damaged chunk; run 'epochstore fsck' on it: {}", damage.getMessage());
     }
 
-    /** Nodes do not read spare chunks, so each must be at its key. */
-    private void copySpareChunks(int generation, List<PendingContainer> containers, ObjectStore objects) {
-        copier.forEachChunk(
-                repository
-                        .listSpareChunks(generation)
-                        .filter(key -> containers.stream()
-                                .map(PendingContainer::version)
-                                .anyMatch(version -> version.getManifest().containerId() == key.containerId()
-                                        && version.isReferenced(key)))
-                        .map(key -> new ChunkReference(key, 0)),
-                chunk -> {
-                    try {
-                        copier.copyChunk(chunk.key(), repository.openSpareChunks(generation), objects);
-                    } catch (CorruptObjectException failure) {
-                        reportDamage(failure, /* inPlace= */ true);
-                        copier.salvageChunk(chunk.key(), repository.openSpareChunks(generation), objects);
-                    }
-                });
-    }
-
     private void copyLostAndFound(StoredVersion version, ObjectStore objects, BucketRecord buckets, boolean inPlace) {
         Manifest manifest = version.getManifest();
         Set<ChunkKey> storedKeys = new HashSet<>(manifest.lostAndFoundKeys());
@@ -451,6 +430,7 @@ public final class ClusterRestore {
             rewriteDamagedExtents(rows);
             rows.scanPins()
                     .filter(pin -> pin.holder() == PinRow.Holder.BACKUP || pin.holder() == PinRow.Holder.RESTORE)
+                    .filter(pin -> pin.pinId() != PinRow.UNPROVED_COPY_ID)
                     .toList()
                     .forEach(pin -> rows.releasePin(pin.pinId()));
             if (inPlace) {

@@ -14,6 +14,7 @@ import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.HistoryRecords;
 import io.epochstore.core.format.layout.Rereader;
+import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.Lineage;
 import io.epochstore.core.format.metadata.MetadataView;
@@ -23,6 +24,7 @@ import io.epochstore.core.format.table.TableSettings;
 import io.epochstore.core.format.table.TableStore;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.HistoryBoundary;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +52,7 @@ final class ContainerBackup {
     private final Map<String, ChunkKey> damagedKeys = new ConcurrentSkipListMap<>();
     private final Set<Integer> copiedBuckets = new ConcurrentSkipListSet<>();
     private Optional<PartialCopy> base;
+    private List<ChunkReference> changedTables = List.of();
     private List<ChunkReference> changedChunks = List.of();
 
     /**
@@ -139,10 +142,10 @@ final class ContainerBackup {
     /** Copies the new tables, and passes every chunk that the version of the base lacks to {@code onPlanned}. */
     void copyTables(Consumer<ChunkReference> onPlanned) {
         Optional<StoredVersion> baseVersion = base.map(copy -> new StoredVersion(repository, copy.manifest()));
-        List<ChunkReference> tables = baseVersion.map(version::listTablesNotIn).orElseGet(version::listTables);
-        tables.forEach(onPlanned);
+        changedTables = baseVersion.map(version::listTablesNotIn).orElseGet(version::listTables);
+        changedTables.forEach(onPlanned);
         copier.forEachChunk(
-                tables.stream(),
+                changedTables.stream(),
                 table -> copyChunk(table.key()).ifPresent(failure -> {
                     throw describeTableDamage(failure);
                 }));
@@ -167,7 +170,9 @@ final class ContainerBackup {
             throw failure;
         }
         LoggerFactory.getLogger(ContainerBackup.class)
-                .warn("The latest backup is damaged, so this one checks every chunk: {}", failure.getMessage());
+                .warn(
+                        "The latest backup is damaged, so this one copies the affected chunks again: {}",
+                        failure.getMessage());
     }
 
     private void replaceDamagedTables() {
@@ -180,13 +185,60 @@ final class ContainerBackup {
         });
     }
 
+    /** Verifies a sample of the chunks that the base has already copied, and replaces the damaged ones. Follows {@link #copyTables}. */
+    void recheckSharedChunks(RecheckSample sample) {
+        if (base.filter(PartialCopy::isComplete).isEmpty()) {
+            return;
+        }
+        Set<ChunkKey> omittedKeys = new HashSet<>(base.get().manifest().damagedKeys());
+        Stream.concat(changedChunks.stream(), changedTables.stream()).forEach(chunk -> omittedKeys.add(chunk.key()));
+        List<ChunkReference> chunks;
+        try {
+            chunks = sample.selectChunks(version, chunk -> !omittedKeys.contains(chunk.key()));
+        } catch (CorruptObjectException failure) {
+            reportBaseDamage(failure);
+            replaceDamagedTables();
+            return;
+        }
+        chunks.forEach(copier::addPlanned);
+        copier.forEachChunk(chunks.stream(), chunk -> recheckChunk(chunk.key()));
+    }
+
+    private void recheckChunk(ChunkKey key) {
+        try {
+            copier.verifyChunk(key, repository.openChunks(generation));
+        } catch (CorruptObjectException damage) {
+            reportBaseDamage(damage);
+            try {
+                copier.replaceChunk(key, source.getObjects(), repository, generation);
+            } catch (CorruptObjectException failure) {
+                lease.verifyPin(key.containerId());
+                if (key instanceof TableKey) {
+                    throw describeTableDamage(failure);
+                }
+                recordDamage(key, failure);
+                copier.salvageChunk(key, repository.openChunks(generation), repository.openDamagedChunks(generation));
+            }
+        }
+    }
+
+    /** The repository has a chunk under a damaged key only if a recheck has found both copies corrupt, or a verification has replaced it. */
+    private void retryDamagedChunk(ChunkKey key) {
+        if (repository.openChunks(generation).exists(key.format())) {
+            recheckChunk(key);
+            copiedBuckets.add(key.bucket());
+        } else {
+            copyDataChunk(key);
+        }
+    }
+
     /**
      * Retries the damaged chunks of the base, copies the changed ones, and continues a full copy until {@code deadline}.
      */
     PartialCopy copyDataChunks(ScanDeadline deadline) {
         base.ifPresent(copy -> copy.manifest().damagedKeys().stream()
                 .filter(version::isReferenced)
-                .forEach(this::copyDataChunk));
+                .forEach(this::retryDamagedChunk));
         copier.forEachChunk(
                 base.isPresent() ? changedChunks.stream() : version.scanPacks(), chunk -> copyDataChunk(chunk.key()));
         Optional<PartialCopy.Cursor> cursor = base.map(PartialCopy::cursor)
@@ -253,12 +305,14 @@ final class ContainerBackup {
 
     /** A damaged chunk does not fail the backup, since it would then prevent every later one. */
     private void copyDataChunk(ChunkKey key) {
-        copyChunk(key).ifPresent(failure -> {
-            LoggerFactory.getLogger(ContainerBackup.class)
-                    .warn("The backup lacks an intact copy of a chunk: {}", failure.getMessage());
-            damagedKeys.put(key.format(), key);
-            copier.salvageChunk(key, source.getObjects(), repository.openDamagedChunks(generation));
-        });
+        copyChunk(key).ifPresent(failure -> recordDamage(key, failure));
+    }
+
+    private void recordDamage(ChunkKey key, CorruptObjectException failure) {
+        LoggerFactory.getLogger(ContainerBackup.class)
+                .warn("The backup lacks an intact copy of a chunk: {}", failure.getMessage());
+        damagedKeys.put(key.format(), key);
+        copier.salvageChunk(key, source.getObjects(), repository.openDamagedChunks(generation));
     }
 
     /** Returns the damage of {@code key} in the source, or empty once the repository has the chunk. */

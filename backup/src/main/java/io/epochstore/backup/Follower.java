@@ -102,7 +102,7 @@ public final class Follower {
         List<Backup> replaced = ownBackups.stream()
                 .limit(Math.max(0, ownBackups.size() - KEPT_BACKUP_COUNT))
                 .toList();
-        var guard = new PruneGuard(repository);
+        var guard = new PruneGuard(repository, creator.getSource()::readHolds);
         try {
             new Pruner(repository)
                     .pruneBackups(
@@ -112,7 +112,7 @@ public final class Follower {
                             Pruner.Sweep.NEVER);
             for (Backup backup : replaced) {
                 PruneGuard.Reason reason = guard.getReasonsByBackupId().get(backup.backupId());
-                if (reason == PruneGuard.Reason.READER) {
+                if (reason == PruneGuard.Reason.READER || reason == PruneGuard.Reason.UNKNOWN_HOLDS) {
                     continue;
                 }
                 // A comparison can scan whole tables, so it is not repeated for each later backup.

@@ -2,10 +2,11 @@ package io.epochstore.backup;
 
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
+import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Manifest;
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.runtime.Parallel;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -16,6 +17,9 @@ import java.util.stream.IntStream;
  * <p>The catalog is sealed first, so that no later prune drops the backup or takes the cluster's new chunks for garbage.
  */
 public final class Promotion {
+    /** No backup has this generation, so no DELETE has ever been sent for its directories. */
+    private static final int UNUSED_GENERATION = 999_999_999;
+
     private final Repository repository;
     private final Backup backup;
     private final int generation;
@@ -24,15 +28,29 @@ public final class Promotion {
     public Promotion(Repository repository, Backup backup) {
         this.repository = repository;
         this.backup = backup;
-        List<Integer> generations = Parallel.map(
+        List<Manifest> manifests = Parallel.map(
                 repository.getEnvironment().scheduler(),
                 "read-manifest",
                 BackupCreator.MAX_CONCURRENT_CONTAINERS,
                 repository.listContainerIds(),
-                containerId -> repository.readManifest(backup, containerId).generation());
+                containerId -> repository.readManifest(backup, containerId));
         // The other containers are copied. In an earlier generation, a prune may still be deleting keys that the backup
         // needs.
-        generation = Collections.max(generations);
+        int latest = manifests.stream().mapToInt(Manifest::generation).max().orElseThrow();
+        // A repeated promotion continues where it began.
+        generation = !repository.hasFormatBucketKey(latest, RestoreIntent.KEY) && hasReplacedChunk(latest, manifests)
+                ? UNUSED_GENERATION
+                : latest;
+    }
+
+    /** A duplicate of the DELETE that removed its corrupt predecessor can still execute, and nodes read no spare copy. */
+    private boolean hasReplacedChunk(int latestGeneration, List<Manifest> manifests) {
+        return repository
+                .listSpareChunks(latestGeneration)
+                .anyMatch(key -> manifests.stream()
+                        .filter(manifest -> manifest.containerId() == key.containerId()
+                                && manifest.generation() == latestGeneration)
+                        .anyMatch(manifest -> new StoredVersion(repository, manifest).isReferenced(key)));
     }
 
     /** Returns the prefixes, within the repository, of the new cluster's format buckets. */

@@ -1,5 +1,6 @@
 package io.epochstore.backup;
 
+import com.google.common.base.Suppliers;
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Manifest;
@@ -20,6 +21,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Removes from the selection of a prune the backups that are being read, or have the only copy of needed bytes. One task uses it; methods block. */
@@ -28,6 +33,8 @@ public final class PruneGuard {
     public enum Reason {
         DAMAGE("later backups have damaged or lost bytes that it may have intact"),
         HOLD("it has bytes under a legal hold that later backups lack"),
+        UNKNOWN_HOLDS(
+                "it has bytes that later backups lack, and the cluster's legal holds cannot be read; pass --store, or --offline to use those of the latest backup"),
         DISCONTINUITY("later backups follow a restore or a repair of lost rows, and may lack its segments"),
         UNREADABLE("it cannot be compared with later backups; run 'epochstore backup verify'"),
         READER("a restore or verification reads it, or was interrupted");
@@ -44,12 +51,17 @@ public final class PruneGuard {
     }
 
     private final Repository repository;
+    private final Supplier<HoldSource> holds;
     private final SortedMap<Long, Reason> reasonsByBackupId = new TreeMap<>();
 
     /** By backup and successor, so that a prune which repeats its selection can finish between the catalogs of a follower. */
     private final Map<List<Backup>, Optional<Reason>> comparisons = new HashMap<>();
 
-    public PruneGuard(Repository repository) {
+    private final Map<Integer, Optional<List<SegmentRule.Key>>> holdsByContainerId = new ConcurrentHashMap<>();
+
+    /** {@code openHolds} runs at most once, when the first two backups are compared. */
+    public PruneGuard(Repository repository, Supplier<HoldSource> openHolds) {
+        holds = Suppliers.memoize(openHolds::get);
         this.repository = repository;
     }
 
@@ -101,18 +113,30 @@ public final class PruneGuard {
 
     /** {@code successor} is the next backup that stays. It is in turn compared with its own before it is dropped. */
     private Optional<Reason> findReason(Backup backup, Backup successor, Backup latest) {
+        HoldSource current = holds.get();
+        Function<Integer, Optional<List<SegmentRule.Key>>> findHolds = containerId -> {
+            if (!holdsByContainerId.containsKey(containerId)) {
+                holdsByContainerId.put(containerId, current.findHolds(containerId));
+            }
+            return holdsByContainerId.getOrDefault(containerId, Optional.empty());
+        };
         return Parallel.map(
                         repository.getEnvironment().scheduler(),
                         "compare-container",
                         BackupCreator.MAX_CONCURRENT_CONTAINERS,
                         repository.listContainerIds(),
-                        containerId -> findReason(backup, successor, latest, containerId))
+                        containerId -> findReason(backup, successor, latest, containerId, findHolds.apply(containerId)))
                 .stream()
                 .flatMap(Optional::stream)
                 .min(Comparator.naturalOrder());
     }
 
-    private Optional<Reason> findReason(Backup backup, Backup successor, Backup latest, int containerId) {
+    private Optional<Reason> findReason(
+            Backup backup,
+            Backup successor,
+            Backup latest,
+            int containerId,
+            Optional<List<SegmentRule.Key>> currentHolds) {
         try {
             StoredVersion version = StoredVersion.read(repository, backup, containerId);
             StoredVersion next = StoredVersion.read(repository, successor, containerId);
@@ -122,9 +146,13 @@ public final class PruneGuard {
             if (isDiscontinued(version.getManifest(), next.getManifest())) {
                 return Optional.of(Reason.DISCONTINUITY);
             }
-            return hasOnlyHeldCopy(version, next, StoredVersion.read(repository, latest, containerId))
-                    ? Optional.of(Reason.HOLD)
-                    : Optional.empty();
+            if (currentHolds.isEmpty()) {
+                return Optional.of(Reason.UNKNOWN_HOLDS).filter(_ -> hasOnlyCopy(version, next, _ -> true));
+            }
+            RuleSet rules = StoredVersion.read(repository, latest, containerId)
+                    .getRows()
+                    .loadRules();
+            return Optional.of(Reason.HOLD).filter(_ -> hasOnlyHeldCopy(version, next, rules, currentHolds.get()));
         } catch (CorruptObjectException _) {
             return Optional.of(Reason.UNREADABLE);
         }
@@ -155,19 +183,34 @@ public final class PruneGuard {
                         && !version.getManifest().damagedKeys().contains(extent.chunk()));
     }
 
-    /** A hold that {@code version} already has under the same id has prevented every removal since. */
-    private static boolean hasOnlyHeldCopy(StoredVersion version, StoredVersion next, StoredVersion latest) {
-        RuleSet rules = latest.getRows().loadRules();
-        List<Map.Entry<Long, SegmentRule>> holds = rules.getRulesById().entrySet().stream()
+    /** A hold of the latest backup that {@code version} already has under the same id has prevented every removal since. */
+    private static boolean hasOnlyHeldCopy(
+            StoredVersion version, StoredVersion next, RuleSet latestRules, List<SegmentRule.Key> currentHolds) {
+        List<SegmentRule.Key> newHolds = currentHolds.stream()
+                .filter(key -> latestRules.findId(key).isEmpty())
+                .toList();
+        List<Map.Entry<Long, SegmentRule>> holds = latestRules.getRulesById().entrySet().stream()
                 .filter(entry -> entry.getValue() instanceof SegmentRule.Hold)
                 .toList();
-        if (holds.isEmpty()
-                || version.getRows().loadRules().getRulesById().entrySet().containsAll(holds)) {
+        if (newHolds.isEmpty()
+                && (holds.isEmpty()
+                        || version.getRows()
+                                .loadRules()
+                                .getRulesById()
+                                .entrySet()
+                                .containsAll(holds))) {
             return false;
         }
+        return hasOnlyCopy(
+                version,
+                next,
+                name -> latestRules.isHeld(name) || newHolds.stream().anyMatch(key -> key.selects(name)));
+    }
+
+    private static boolean hasOnlyCopy(StoredVersion version, StoredVersion next, Predicate<String> isSelected) {
         return version.getRows()
                 .scanSegments(0)
-                .filter(segment -> !segment.isPurged() && rules.isHeld(segment.name()))
+                .filter(segment -> !segment.isPurged() && isSelected.test(segment.name()))
                 .anyMatch(segment -> next.getRows()
                         .getSegment(segment.segmentId())
                         .filter(later -> containsBytes(later, segment))

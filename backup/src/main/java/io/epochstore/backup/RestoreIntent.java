@@ -19,7 +19,7 @@ import java.util.UUID;
 
 /** The first object of a restored store. It names the backup, so that a repeated restore cannot mix two. */
 record RestoreIntent(long backupId, long backupStartTimeMillis) {
-    private static final String KEY = "restore-intent";
+    static final String KEY = "restore-intent";
 
     static RestoreIntent of(Backup backup) {
         return new RestoreIntent(backup.backupId(), backup.startTimeMillis());

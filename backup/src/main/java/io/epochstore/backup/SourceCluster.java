@@ -25,6 +25,12 @@ public interface SourceCluster {
     /** Returns the store that consists of all its buckets, and retries its requests. */
     ObjectStore getObjects();
 
+    /** Returns the comma-separated URIs of its format buckets, from which a prune reads the holds. */
+    String getStoreUris();
+
+    /** Returns its holds as of this call or later. */
+    HoldSource readHolds();
+
     /** Reads the latest list of its buckets. */
     BucketRecord readBuckets();
 }

@@ -10,6 +10,7 @@ import io.epochstore.backup.copy.ChunkCopier;
 import io.epochstore.backup.copy.ChunkReference;
 import io.epochstore.backup.copy.CopySettings;
 import io.epochstore.backup.copy.Progress;
+import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.core.api.AttributeKey;
@@ -51,6 +52,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -182,6 +184,8 @@ class BackupTest {
             fixture.appendChunks(300);
             fixture.cluster.createBackup();
             fixture.appendChunks(1);
+            int recheckedCount = 3;
+            fixture.cluster.setRecheckBytes(recheckedCount * (128L << 10));
             List<StoreRequest> backupRequests = fixture.recordRequests("backup");
             List<StoreRequest> pruneRequests = fixture.recordRequests("prune");
 
@@ -191,7 +195,7 @@ class BackupTest {
             assertThat(backupRequests)
                     .filteredOn(BackupTest::isSegmentChunkCopy)
                     .hasSize(1);
-            assertThat(listTouchedChunks(backupRequests, "/segment/")).hasSize(1);
+            assertThat(listTouchedChunks(backupRequests, "/segment/")).hasSizeBetween(1, 1 + recheckedCount);
             assertThat(listTouchedChunks(pruneRequests, "/segment/")).isEmpty();
             assertThat(Iterables.concat(backupRequests, pruneRequests))
                     .noneMatch(request -> request.operation() == Operation.LIST);
@@ -380,6 +384,23 @@ class BackupTest {
 
             List<String> bucketNames =
                     fixture.site.runCommand("promote", host -> host.promoteBackup(backup, List.of()));
+
+            fixture.segment.verifyRestored(new TestCluster(fixture.site, bucketNames), backup);
+        });
+    }
+
+    @Test
+    void promotedClusterSurvivesALateDuplicateOfTheDeleteOfAReplacement() {
+        runScenario(fixture -> {
+            fixture.appendChunks(3);
+            Backup backup = fixture.replaceChunkWithLateDelete();
+            List<String> bucketNames =
+                    fixture.site.runCommand("promote", host -> host.promoteBackup(backup, List.of()));
+
+            Map<String, byte[]> objects = fixture.site.getObjects(TestSite.REPOSITORY);
+            List.copyOf(objects.keySet()).stream()
+                    .filter(key -> key.contains("/spare/b"))
+                    .forEach(key -> objects.remove(key.replace("/spare/", "/")));
 
             fixture.segment.verifyRestored(new TestCluster(fixture.site, bucketNames), backup);
         });
@@ -931,28 +952,100 @@ class BackupTest {
                     CONTAINER_ID,
                     owner -> owner.getRules().changeRules(List.of(hold), List.of(), OptionalLong.empty()));
 
-            fixture.site.pruneUnprotectedBackups();
+            assertThat(fixture.site.pruneUnprotectedBackups(
+                            host -> fixture.cluster.connect(host).readHolds()))
+                    .isEqualTo(Map.of(first.backupId(), PruneGuard.Reason.HOLD));
 
-            List<Backup> backups = fixture.listBackups();
-            KnownBug.expectFailure(
-                    "bug-prune-drops-held-or-read-backup",
-                    () -> assertThat(backups).contains(first));
+            assertThat(fixture.listBackups()).contains(first);
         });
     }
 
     @Test
-    void backupReplacesASharedChunkThatIsDamagedInTheRepository() {
+    void pruneWithoutTheCurrentHoldsKeepsOnlyTheLastCopyOfRemovedBytes() {
+        runScenario(fixture -> {
+            fixture.segment.appendBytes(100);
+            fixture.cluster.createBackup();
+            fixture.cluster.createBackup();
+            fixture.segment.delete();
+            fixture.cluster.createBackup();
+
+            assertThat(fixture.site.pruneUnprotectedBackups(_ -> HoldSource.UNAVAILABLE))
+                    .isEqualTo(Map.of(2L, PruneGuard.Reason.UNKNOWN_HOLDS));
+            assertThat(fixture.site.pruneUnprotectedBackups(
+                            host -> fixture.cluster.connect(host).readHolds()))
+                    .isEmpty();
+
+            assertThat(fixture.listBackups()).extracting(Backup::backupId).containsExactly(3L);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/segment/", "/table/"})
+    void backupReplacesASharedChunkThatIsDamagedInTheRepository(String keyPart) {
+        runScenario(fixture -> {
+            fixture.appendChunks(3);
+            fixture.cluster.createBackup();
+            fixture.site
+                    .getObjects(TestSite.REPOSITORY)
+                    .forEach((key, bytes) -> bytes[0] ^= (byte) (key.contains(keyPart) ? 1 : 0));
+
+            Backup backup = fixture.cluster.createBackup();
+
+            assertThat(fixture.site.verifyBackups()).noneMatch(problem -> problem.startsWith("backup 2"));
+            fixture.segment.verifyRestored(fixture.restoreBackup(backup), backup);
+        });
+    }
+
+    /** The budget of one byte stands for a repository that is far larger than the default one. */
+    @Test
+    void backupReplacesADamagedChunkOutsideItsRecheckSample() {
         runScenario(fixture -> {
             fixture.appendChunks(3);
             fixture.cluster.createBackup();
             fixture.findSegmentChunk(TestSite.REPOSITORY)[7] ^= 1;
 
+            fixture.cluster.setRecheckBytes(1);
             fixture.cluster.createBackup();
 
             List<String> problems = fixture.site.verifyBackups();
             KnownBug.expectFailure(
                     "bug-repository-damage-spoils-later-backups",
                     () -> assertThat(problems).isEmpty());
+        });
+    }
+
+    @Test
+    void sharedChunkThatIsDamagedInBothStoresCountsAsDamagedUntilTheSourceHasIt() {
+        runScenario(fixture -> {
+            fixture.appendChunks(3);
+            fixture.cluster.createBackup();
+            fixture.findSegmentChunk(TestSite.REPOSITORY)[7] ^= 1;
+            byte[] original = fixture.findSegmentChunk("source0");
+            original[7] ^= 1;
+
+            assertThat(fixture.cluster.createBackup().damagedChunkCount()).isOne();
+            assertThat(fixture.cluster.createBackup().damagedChunkCount()).isOne();
+            original[7] ^= 1;
+            assertThat(fixture.cluster.createBackup().damagedChunkCount()).isZero();
+
+            assertThat(fixture.site.verifyBackups()).isEmpty();
+        });
+    }
+
+    @Test
+    void rechecksOfOneChunkEachReachAllChunks() {
+        runScenario(fixture -> {
+            fixture.appendChunks(5);
+            Backup backup = fixture.cluster.createBackup();
+            StoredVersion version = StoredVersion.read(fixture.site.snapshotRepository(), backup, CONTAINER_ID);
+
+            List<ChunkReference> selected = Stream.generate(
+                            () -> new RecheckSample(128 << 10, fixture.site.environment.random()))
+                    .limit(500)
+                    .flatMap(sample -> sample.selectChunks(version, _ -> true).stream())
+                    .toList();
+
+            assertThat(selected).hasSize(500).containsAll(version.scanChunks().toList());
         });
     }
 

@@ -315,6 +315,16 @@ class RepairedBackupTest {
     /** Reports all added buckets as retired. */
     private record SourceWithRetiredBuckets(SourceCluster source) implements SourceCluster {
         @Override
+        public String getStoreUris() {
+            return source.getStoreUris();
+        }
+
+        @Override
+        public HoldSource readHolds() {
+            return source.readHolds();
+        }
+
+        @Override
         public byte[] createPin(int containerId, long pinId, Duration timeout, String reason) {
             return source.createPin(containerId, pinId, timeout, reason);
         }

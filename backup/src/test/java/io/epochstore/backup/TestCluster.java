@@ -52,6 +52,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +71,7 @@ final class TestCluster {
     private final ContainerConfig config;
     private final Map<Integer, List<Owner>> ownersByContainer = new TreeMap<>();
     private boolean isTakeoverAllowed;
+    private OptionalLong recheckBytes = OptionalLong.empty();
 
     private record Owner(Host host, Container container) {
         boolean isAlive() {
@@ -247,7 +249,12 @@ final class TestCluster {
         if (isTakeoverAllowed) {
             creator.allowTakeover();
         }
+        recheckBytes.ifPresent(creator::setRecheckBytes);
         return creator.createBackup();
+    }
+
+    void setRecheckBytes(long byteCount) {
+        recheckBytes = OptionalLong.of(byteCount);
     }
 
     /** Lets this cluster's backups follow those of its original or of a copy. */
@@ -288,6 +295,23 @@ final class TestCluster {
             @Override
             public ObjectStore getObjects() {
                 return objects;
+            }
+
+            @Override
+            public String getStoreUris() {
+                return String.join(",", cluster.bucketNames());
+            }
+
+            @Override
+            public HoldSource readHolds() {
+                return HoldSource.ofStore(
+                        containerId -> new ContainerStore(
+                                objects,
+                                buckets,
+                                cluster.clusterId(),
+                                containerId,
+                                Rereader.withBackoff(host.getEnvironment())),
+                        host.getEnvironment());
             }
 
             @Override

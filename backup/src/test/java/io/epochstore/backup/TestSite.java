@@ -168,9 +168,13 @@ final class TestSite {
 
     /** Prunes all backups but the latest and the protected ones, and returns the latter. */
     Map<Long, PruneGuard.Reason> pruneUnprotectedBackups() {
+        return pruneUnprotectedBackups(_ -> HoldSource.NONE);
+    }
+
+    Map<Long, PruneGuard.Reason> pruneUnprotectedBackups(Function<Host, HoldSource> openHolds) {
         return runCommand("prune", host -> {
             Repository repository = host.openRepository();
-            var guard = new PruneGuard(repository);
+            var guard = new PruneGuard(repository, () -> openHolds.apply(host));
             new Pruner(repository)
                     .pruneBackups(
                             backups -> guard.selectDroppable(backups, backups.subList(0, backups.size() - 1)),

@@ -87,6 +87,8 @@ class BackupEndToEndTest {
             assertThat(cluster.client().getAttribute(copyId, 19, 0).join())
                     .contains(ByteString.copyFromUtf8("value-0"));
 
+            runCommand(ExitCodes.CONFLICT, "segment", "erase", "truck", "--dry-run", server);
+
             processes.killNodes();
             StoreUri target = root.appendPrefix("restored/");
             String[] restore = {
@@ -152,6 +154,31 @@ class BackupEndToEndTest {
             runCommand(0, "pin", "release", "1", server);
             runCommand(0, "container", "audit", "--all", server);
             runCommand(0, "fsck", "--store=" + promotedStore);
+        }
+    }
+
+    @Test
+    void pruneAppliesAHoldThatFollowsTheLatestBackup(@TempDir Path directory) throws InterruptedException, IOException {
+        String input = Files.writeString(directory.resolve("input"), "evidence").toString();
+        try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
+            String server = "--server=" + cluster.processes().getNodeAddresses().getFirst();
+            StoreUri root = StoreUri.parse(cluster.processes().getStoreUri());
+            String repository = "--repository=" + root.appendPrefix("backups/");
+            runCommand(0, "segment", "create", "truck", server);
+            runCommand(0, "segment", "append", "truck", input, server);
+            runCommand(0, "backup", "create", repository, "--store=" + root, server);
+            runCommand(0, "segment", "erase", "truck", "--yes", server);
+            runCommand(0, "backup", "create", repository, "--store=" + root, server);
+
+            runCommand(0, "hold", "set", "case", "--prefix=tru", server);
+
+            assertThat(runCommand(0, "backup", "prune", "--keep-last=1", repository))
+                    .contains("Dropped the backups []", "under a legal hold");
+            assertThat(runCommand(0, "backup", "prune", "--keep-last=1", "--offline", "--dry-run", repository))
+                    .contains("Would drop the backups [1]");
+            runCommand(0, "hold", "release", "case", server);
+            assertThat(runCommand(0, "backup", "prune", "--keep-last=1", repository))
+                    .contains("Dropped the backups [1]");
         }
     }
 

@@ -57,6 +57,10 @@ public final class ChunkCopier {
         nextReadNanos = new AtomicLong(environment.clock().nanoTime());
     }
 
+    public void addPlanned(ChunkReference chunk) {
+        progress.addPlanned(chunk.sizeBytes());
+    }
+
     /**
      * Runs {@code action} for each of {@code chunks} in parallel, with the chunk's size charged to the budget. After a failure no
      * further one starts, and the failure is thrown once the running ones have ended.

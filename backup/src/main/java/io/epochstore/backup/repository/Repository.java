@@ -60,6 +60,7 @@ public final class Repository {
     private static final String SPARE_MARKER = "used";
     private static final String HISTORY_PREFIX = "histories/c";
     private static final String READER_PREFIX = "readers/";
+    private static final String SOURCE_PREFIX = "sources/V";
     private static final Pattern HISTORY_PATTERN = Pattern.compile(HISTORY_PREFIX + "[0-9]+/E([0-9]{1,19})");
     private static final Pattern READER_PATTERN =
             Pattern.compile(READER_PREFIX + "B([0-9]{1,18})/([0-9a-f]+)/T([0-9]{1,18})");
@@ -73,6 +74,7 @@ public final class Repository {
     private final Environment environment;
     private final Rereader rereader;
     private final NumberedRecords catalogs;
+    private final NumberedRecords sources;
 
     /** By generation, since a store that was rolled back reuses keys. */
     private final Map<Integer, BlockCache> blockCaches = new ConcurrentHashMap<>();
@@ -106,6 +108,7 @@ public final class Repository {
         this.environment = environment;
         rereader = Rereader.withBackoff(environment);
         catalogs = new NumberedRecords(bucket, identity.clusterId(), ObjectKind.BACKUP_CATALOG, CATALOG_PREFIX);
+        sources = new NumberedRecords(bucket, identity.clusterId(), ObjectKind.BACKUP_REPOSITORY, SOURCE_PREFIX);
     }
 
     /** Opens the repository in {@code bucket}, which retries its requests, or returns empty if there is none. */
@@ -268,6 +271,30 @@ public final class Repository {
                 .mapToLong(path -> Long.parseLong(path.group(1)));
     }
 
+    /** Records that backups read the store at {@code uris}, unless the latest record is intact and has them. */
+    public void recordSourceUris(String uris) {
+        try {
+            if (findSourceUris().equals(Optional.of(uris))) {
+                return;
+            }
+        } catch (CorruptObjectException _) {
+            // The next record replaces it.
+        }
+        sources.createIfAbsent(sources.findLatestNumber() + 1, new BinaryWriter().writeString(uris));
+    }
+
+    /** Returns the latest argument of {@link #recordSourceUris}. The commands of version 0.3.0 and earlier have recorded none. */
+    public Optional<String> findSourceUris() {
+        int number = sources.findLatestNumber();
+        if (number == 0) {
+            return Optional.empty();
+        }
+        String key = sources.formatKey(number);
+        return Optional.of(rereader.rereadOnFailure(() -> sources.readBody(key)
+                .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "its records are permanent"))
+                .readString()));
+    }
+
     public void createReaderMarker(ReaderMarker marker) {
         createMarker(marker.formatPath());
     }
@@ -286,6 +313,11 @@ public final class Repository {
     /** Returns the verified chunks of {@code generation}. */
     public ChunkDirectory openChunks(int generation) {
         return openDirectory(CHUNK_PREFIX + "G" + generation + "/", openSpareChunks(generation));
+    }
+
+    /** Returns whether the directory of bucket 0 in {@code generation} has {@code key}, which only a promotion creates there. */
+    public boolean hasFormatBucketKey(int generation, String key) {
+        return bucket.exists(openChunks(generation).formatBucketPrefix(0) + key);
     }
 
     /** Returns the second copies of the chunks that {@link #replaceChunk} has stored. */

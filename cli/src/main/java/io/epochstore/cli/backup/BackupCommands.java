@@ -107,6 +107,14 @@ public final class BackupCommands {
                             description =
                                     "Continue the repository of the cluster that this one replaces, whose backups are then refused.")
                     boolean takeOver,
+            @Option(
+                            names = "--recheck",
+                            paramLabel = "SIZE",
+                            converter = Quantities.SizeConverter.class,
+                            description =
+                                    "Verify about this many bytes that earlier backups have copied, and replace damaged chunks; by default 1GiB, or 16MiB with --follow.")
+                    @Nullable
+                    Long recheckBytes,
             @Mixin BucketSafetyOption safety,
             @ArgGroup(exclusive = false, heading = "To keep a replica:%n") @Nullable FollowOptions follow,
             @Mixin CopyOptions copy,
@@ -130,12 +138,15 @@ public final class BackupCommands {
                     () -> BucketSafetyOption.verifyNewStore(bucket));
             var creator = new BackupCreator(
                     repository,
-                    new ConnectedCluster(client.getAdmin().getPins(), store),
+                    new ConnectedCluster(client.getAdmin().getPins(), client.getRules(), store),
                     copy.toSettings(),
                     PinSettings.ofTimeout(pinTimeout),
                     copy.getProgress());
             if (takeOver) {
                 creator.allowTakeover();
+            }
+            if (recheckBytes != null) {
+                creator.setRecheckBytes(recheckBytes);
             }
             releasePinsOnExit(creator);
             if (follow == null) {
@@ -231,47 +242,53 @@ public final class BackupCommands {
             description =
                     "Drop old backups, and delete the objects that no other backup needs. The latest is always kept.")
     void pruneBackups(
-            @Mixin RepositoryOption repositoryOption, @Mixin PruneOptions options, @Mixin ResultPrinter printer) {
+            @Mixin RepositoryOption repositoryOption,
+            @Mixin PruneOptions options,
+            @Mixin HoldOptions holds,
+            @Mixin ResultPrinter printer) {
         options.validateOptions();
-        repositoryOption.useRepository(repository -> {
-            long nowMillis = repository.getEnvironment().clock().currentTimeMillis();
-            var guard = new PruneGuard(repository);
-            UnaryOperator<List<Backup>> selectObsolete = backups -> {
-                List<Backup> obsolete = options.selectObsolete(backups, nowMillis);
-                return options.isForced() ? obsolete : guard.selectDroppable(backups, obsolete);
-            };
-            if (options.isDryRun()) {
-                List<Long> backupIds = selectObsolete
-                        .apply(repository.readCatalog().backups())
-                        .stream()
-                        .map(Backup::backupId)
-                        .toList();
-                printer.printResult(
-                        ImmutableMap.of(
-                                "obsoleteBackupIds", backupIds, "protectedBackups", guard.getReasonsByBackupId()),
-                        "Would drop the backups " + backupIds + formatProtectedBackups(guard));
-                return;
-            }
-            var pruner = new Pruner(repository);
-            try (var _ = new ProgressReporter(spec, () -> pruner.getDeletedChunkCount() + " chunks deleted")) {
-                Pruner.Result result = pruner.pruneBackups(selectObsolete, options.getSweep());
-                guard.deleteExpiredMarkers();
-                printer.printResult(
-                        ImmutableMap.of(
-                                "droppedBackupIds", result.droppedBackupIds(),
-                                "deletedChunkCount", result.deletedChunkCount(),
-                                "sweepPending", result.sweepPending(),
-                                "protectedBackups", guard.getReasonsByBackupId()),
-                        "Dropped the backups %s, and deleted %s chunks%s%s"
-                                .formatted(
-                                        result.droppedBackupIds(),
-                                        result.deletedChunkCount(),
-                                        formatProtectedBackups(guard),
-                                        result.sweepPending()
-                                                ? "\nThe uploads of a running or interrupted backup stay until a prune after the next complete backup"
-                                                : ""));
-            }
-        });
+        holds.validateOptions();
+        try (holds) {
+            repositoryOption.useRepository(repository -> pruneRepository(repository, options, holds, printer));
+        }
+    }
+
+    private void pruneRepository(
+            Repository repository, PruneOptions options, HoldOptions holds, ResultPrinter printer) {
+        long nowMillis = repository.getEnvironment().clock().currentTimeMillis();
+        var guard = new PruneGuard(repository, () -> holds.openHolds(repository));
+        UnaryOperator<List<Backup>> selectObsolete = backups -> {
+            List<Backup> obsolete = options.selectObsolete(backups, nowMillis);
+            return options.isForced() ? obsolete : guard.selectDroppable(backups, obsolete);
+        };
+        if (options.isDryRun()) {
+            List<Long> backupIds = selectObsolete.apply(repository.readCatalog().backups()).stream()
+                    .map(Backup::backupId)
+                    .toList();
+            printer.printResult(
+                    ImmutableMap.of("obsoleteBackupIds", backupIds, "protectedBackups", guard.getReasonsByBackupId()),
+                    "Would drop the backups " + backupIds + formatProtectedBackups(guard));
+            return;
+        }
+        var pruner = new Pruner(repository);
+        try (var _ = new ProgressReporter(spec, () -> pruner.getDeletedChunkCount() + " chunks deleted")) {
+            Pruner.Result result = pruner.pruneBackups(selectObsolete, options.getSweep());
+            guard.deleteExpiredMarkers();
+            printer.printResult(
+                    ImmutableMap.of(
+                            "droppedBackupIds", result.droppedBackupIds(),
+                            "deletedChunkCount", result.deletedChunkCount(),
+                            "sweepPending", result.sweepPending(),
+                            "protectedBackups", guard.getReasonsByBackupId()),
+                    "Dropped the backups %s, and deleted %s chunks%s%s"
+                            .formatted(
+                                    result.droppedBackupIds(),
+                                    result.deletedChunkCount(),
+                                    formatProtectedBackups(guard),
+                                    result.sweepPending()
+                                            ? "\nThe uploads of a running or interrupted backup stay until a prune after the next complete backup"
+                                            : ""));
+        }
     }
 
     private static String formatProtectedBackups(PruneGuard guard) {

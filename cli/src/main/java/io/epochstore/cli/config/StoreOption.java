@@ -15,6 +15,12 @@ public final class StoreOption {
             description = "Comma-separated s3://bucket[/prefix][?endpoint=URL&region=NAME].")
     private String uris;
 
+    public static StoreOption of(String uris) {
+        var option = new StoreOption();
+        option.uris = uris;
+        return option;
+    }
+
     public List<StoreUri> parseUris() {
         return StoreUri.parseList(uris);
     }

@@ -112,7 +112,7 @@ public record ClusterStore(
         return selected.stream().distinct().toList();
     }
 
-    ContainerStore openContainer(int containerId) {
+    public ContainerStore openContainer(int containerId) {
         return new ContainerStore(
                 objects, buckets, cluster.clusterId(), containerId, Rereader.withBackoff(environment));
     }
