@@ -22,3 +22,6 @@ The last case has the test `StoreIdentityTest.snapshotWithACopyOfZooKeeperDoesNo
 One attempt let every founder of a cluster with added buckets choose a new ensemble id. That test then passed. But such a founder cannot be told from one after a crash of all nodes, so every such restart
 waited 5 s for a refusal, and 15 s with a bucket down. Calls in `verify buckets` then took over 33 s, above their bound of 30 s, so it was not kept at first. It is now the fix, with a shorter wait: a bucket that has not stored the request within the 5 s
 that the request for the store waits anyway is skipped. A clone whose shared buckets are all silent for those 5 s still starts, as it did after 15 s.
+
+The fixes of [the review](claimed-impossible-review.md) were designed further, and not built. Requiring an acceptance or `--take-over` with an empty ZooKeeper stops every cluster that has only lost ZooKeeper's data, which is far likelier.
+Marking the source of a move would let a test of a move, with a copy of ZooKeeper, mark the live original. Refusing to replace members while any container is behind lets one lost chunk keep a whole cluster from starting.

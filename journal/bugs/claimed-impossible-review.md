@@ -1,6 +1,6 @@
 # A review of the losses that were claimed to have no fix
 
-A model tester, which wrote none of the arguments, reviewed e891dd9d. O and P numbers refer to its lists of known bugs and promises. Since then, only [the third fix of O1](bug-late-witness-hides-lost-chunk.md) has been built; the others are left to try.
+A model tester, which wrote none of the arguments, reviewed e891dd9d. O and P numbers refer to its lists of known bugs and promises. Since then, [the third fix of O1](bug-late-witness-hides-lost-chunk.md), [the report of O4](bug-restore-discards-epoch-silently.md) and [another fix of O6](bug-lease-outlasts-unrevoked-fence.md) have been built; the others are left to try.
 
 By reading only: no fix below is built, modelled or measured. The proofs are in `journal/decisions/witness.md`, "What remains".
 Most of them assume that only the store, ZooKeeper and the one owner hold state, and that the node must serve when it cannot tell two histories apart.

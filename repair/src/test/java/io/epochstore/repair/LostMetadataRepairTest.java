@@ -223,6 +223,41 @@ class LostMetadataRepairTest {
         });
     }
 
+    /** The pack with the second append survives, and has no sequences. */
+    @Test
+    void writerThatResumesAfterAReopeningStoresNoAppendTwice() {
+        RepairTest.runScenario((cluster, fixture) -> {
+            fixture.appendText("aaa");
+            cluster.await(fixture.owner.container().collectNow());
+            cluster.sleepMillis(2000);
+            List<TableChunkDescriptor> earlierTables =
+                    cluster.recoverVersion().journal().tables();
+            fixture.appendText("bbb");
+            cluster.await(fixture.owner.container().collectNow());
+            fixture.owner.process().kill();
+            cluster.recoverVersion().journal().tables().stream()
+                    .filter(table -> !earlierTables.contains(table))
+                    .forEach(table -> fixture.damageObject(table.key().format(), InjectedDamage.Kind.DELETE));
+            fixture.repairOnce();
+            if (!cluster.runFsck().lostAndFound().isEmpty()) {
+                fixture.adoptAll();
+            }
+            fixture.commitDecision(
+                    new Decision.Resolve(_ -> true, Decision.Action.REOPEN, /* keepsRetention= */ false));
+            Container owner = fixture.owner.container();
+            long segmentId =
+                    cluster.await(owner.listSegments("", "", 10)).getFirst().segmentId();
+            assertThat(cluster.readText(owner, segmentId, 0, Long.MAX_VALUE)).isEqualTo("aaabbb");
+
+            long lastSequence = cluster.openWriter(owner, new WriterKey(segmentId, fixture.writer.key.writerId()))
+                    .lastSequence();
+
+            KnownBug.expectFailure(
+                    "bug-reopened-segment-stores-resend-twice",
+                    () -> assertThat(lastSequence).isEqualTo(2));
+        });
+    }
+
     /** The long name puts the tombstone of the name and the deleted row in different blocks. */
     @Test
     void lossOfTheBlockWithADeletionDoesNotRestoreTheSegment() {

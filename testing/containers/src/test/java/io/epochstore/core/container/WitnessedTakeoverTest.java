@@ -13,11 +13,13 @@ import io.epochstore.core.api.TakeoverHint;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.core.witness.SimulatedWitness;
 import io.epochstore.core.witness.SimulatedWitness.Condition;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.SimulatedProcess;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -155,6 +157,31 @@ class WitnessedTakeoverTest {
                     .isTrue();
 
             cluster.assertFailure(ErrorCode.OUTCOME_UNKNOWN, cluster.startAppend(zombie, writer.newAppend(1, "x")));
+        });
+    }
+
+    @Test
+    void pausedOwnerWithoutTheWitnessAcknowledgesNothingAfterTheLossOfItsSealsAndFences() {
+        runScenario(cluster -> {
+            SimulatedWitness witness = cluster.useWitness();
+            SimulatedProcess node = cluster.simulation.startProcess("zombie");
+            Container zombie = cluster.openContainer(node);
+            Writer writer = cluster.createSegment(zombie, "a");
+            cluster.sleepMillis(2000);
+            node.pause();
+            Set<String> ownKeys = Set.copyOf(cluster.findKeys("/E1/"));
+            cluster.openContainer("next").close();
+            assertThat(cluster.getObjects().keySet().removeIf(key -> key.contains("/E1/") && !ownKeys.contains(key)))
+                    .isTrue();
+            witness.setCondition(SimulatedWitness.Condition.REFUSING);
+            node.resume();
+
+            CompletableFuture<Long> append = cluster.startAppend(zombie, writer.newAppend(1, "x"));
+            cluster.sleepMillis(30_000);
+
+            KnownBug.expectFailure(
+                    "bug-paused-owner-without-witness",
+                    () -> assertThat(append.state()).isNotEqualTo(Future.State.SUCCESS));
         });
     }
 
