@@ -59,3 +59,24 @@ All runs were on four cores of a busy machine, and precede the change of the sha
 
 A store that is limited and also returns other errors gets as many surplus requests as it fails. What remains is a takeover's seven serial writes, each
 of which waits about 0.4 s for the limited rate.
+
+## The tail of the simulation
+
+One to five seeds in a hundred still exceeded 35 s. Traces of the slowest containers showed three causes.
+
+1. A container had opened after 3.4 s, and then waited 5 s for its first permit. Its node had no waiting create, so its rate had fallen to 25 writes a second, while another's had risen to 210.
+2. A takeover's round of about 50 GETs waited for the unluckiest, whose backoff doubled from 10 ms: over a second.
+3. One PUT failed 20 times in a row, and waited for a whole round of the queue each time, 200 ms.
+
+| Variant | Seeds | Median | p90 | Longest | Over 35 s |
+|---|---:|---:|---:|---:|---:|
+| Before | 45; 150 others | 31.0; 31.1 | 32.5; 33.5 | 33.7; 35.4 | 0; 2 |
+| A: a permit that has waited 0.7 s counts as a backlog | The 45 | 29.9 | 31.4 | 33.2 | 0 |
+| B: takeovers have the backoff of appends | The 45 | 30.8 | 32.1 | 34.6 | 0 |
+| A and B | The 45 | 30.0 | 31.2 | 33.5 | 0 |
+| **A, B, and C: a failed request keeps its turn** | 60; 150 others | 30.1; 30.0 | 30.8; 30.7 | 32.9; 32.2 | 0 |
+| The same with a minimum of 4 for each session | The same | 30.3; 30.4 | 31.1; 31.2 | 31.8; 32.6 | 0 |
+| The final code, which counts the backlog at each decrease | 180 new ones | 30.0 | 30.6 | 32.6 | 0 |
+
+C was not measured alone. The outage itself takes 25 s. What remains is chance: the nodes send about 500 writes a second to a limit of 300, so over half
+of the attempts fail, and one request in thousands fails 15 times in a row.

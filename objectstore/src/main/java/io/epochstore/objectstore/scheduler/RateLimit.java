@@ -1,5 +1,7 @@
 package io.epochstore.objectstore.scheduler;
 
+import java.util.function.LongToIntFunction;
+
 /**
  * A token bucket whose rate follows what a throttling store accepts. It has no limit until then. Not thread-safe.
  *
@@ -36,7 +38,7 @@ final class RateLimit {
     private static final double ACCELERATION_SECONDS = 4.5;
 
     /** The wait of a log PUT at which the urgency of growth is 1. The urgency follows the square of the wait. */
-    private static final double APPEND_WAIT_SECONDS = 0.7;
+    static final long APPEND_WAIT_NANOS = 700_000_000;
 
     private static final double MAX_URGENCY = 2;
     private static final double MAX_URGENT_GROWTH = 0.4;
@@ -52,6 +54,7 @@ final class RateLimit {
     private static final double RETAINED_SESSION_RATE = 16;
 
     private final ThrottlingFilter filter;
+    private final LongToIntFunction countBackloggedSessions;
 
     private double rate = Double.POSITIVE_INFINITY;
     private double balance;
@@ -61,12 +64,17 @@ final class RateLimit {
     private long responseNanos;
     private long decreaseNanos;
     private double recentDecreaseCount;
-    private int backloggedSessionCount;
 
     /** For how long the rate has delayed requests since the last decrease. */
     private double waitedSeconds;
 
-    RateLimit(long nowNanos) {
+    /**
+     * {@code countBackloggedSessions} gets the time, and counts the sessions with a waiting write that no later one can replace, or
+     * whose appends have waited for long. A node that only commits less often has none, and so yields to one that takes containers
+     * over. Equal factors alone would preserve any ratio of their rates.
+     */
+    RateLimit(LongToIntFunction countBackloggedSessions, long nowNanos) {
+        this.countBackloggedSessions = countBackloggedSessions;
         filter = new ThrottlingFilter(nowNanos);
         decreaseNanos = nowNanos;
         responseNanos = nowNanos;
@@ -100,14 +108,6 @@ final class RateLimit {
         }
     }
 
-    /**
-     * Sets the number of sessions with a waiting write that no later one can replace. A node that only commits less often
-     * has none, and so yields to one that takes containers over. Equal factors alone would preserve any ratio of their rates.
-     */
-    void setBackloggedSessionCount(int count) {
-        backloggedSessionCount = count;
-    }
-
     /** {@code appendWaitNanos} is the age of the next log PUT or permit in the queue, or 0. */
     void refillTokens(long nowNanos, long appendWaitNanos) {
         if (!isLimited()) {
@@ -119,7 +119,7 @@ final class RateLimit {
         balance = Math.min(rate * BURST_SECONDS, balance + rate * seconds);
         refillNanos = nowNanos;
 
-        increaseRate(growthSeconds, square(appendWaitNanos / NANOS_PER_SECOND / APPEND_WAIT_SECONDS));
+        increaseRate(growthSeconds, square((double) appendWaitNanos / APPEND_WAIT_NANOS));
         if (rate >= MAX_RATE || nowNanos - decreaseNanos > EXPIRY_NANOS) {
             removeLimit();
         }
@@ -183,6 +183,7 @@ final class RateLimit {
                 DECREASE_COEFFICIENT * recentDecreaseCount * recentDecreaseCount,
                 MIN_DECREASE_FRACTION,
                 MAX_DECREASE_FRACTION);
+        int backloggedSessionCount = countBackloggedSessions.applyAsInt(nowNanos);
         double retainedRate = isLimited() ? backloggedSessionCount * RETAINED_SESSION_RATE : 0;
         double baseRate = Math.min(rate, Math.max(retainedRate, acceptedRate / (1 - filter.getNoiseFraction())));
         rate = Math.max(MIN_RATE + backloggedSessionCount * MIN_SESSION_RATE, baseRate * (1 - decreaseFraction));

@@ -110,6 +110,11 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
         return tag.requestClass() == RequestClass.APPEND;
     }
 
+    /** Returns whether appends wait for this request, either to commit or for their container to open. */
+    final boolean delaysAppends() {
+        return isForAppend() || tag.requestClass() == RequestClass.TAKEOVER;
+    }
+
     final boolean isLogPut() {
         return this instanceof Create && isForAppend();
     }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The order in which waiting requests are sent. Not thread-safe.
  *
  * <p>Classes are served by deficit round robin, and within a round by priority. Within a class, tenants take turns; within
- * a tenant, sessions do; and a session's oldest request is first. Reads and writes queue separately, since the store may
+ * a tenant, sessions do; and a session's oldest request is first. A session whose attempt has failed keeps its turn, or a run
+ * of failures would cost it a whole round each. Reads and writes queue separately, since the store may
  * limit only one of them.
  */
 final class RequestQueue {
@@ -54,12 +55,18 @@ final class RequestQueue {
         return request == null ? 0 : nowNanos - request.submitNanos;
     }
 
-    /** Returns the number of sessions in which a create of an append or a takeover waits. Permits do not count. */
-    int countBackloggedSessions() {
+    /** Returns the number of sessions in which a create of an append or a takeover waits, or a permit has waited for long. */
+    int countBackloggedSessions(long nowNanos) {
+        ClassQueue queue = requireNonNull(writeQueues.get(RequestClass.APPEND));
         int sessionCount = 0;
-        for (var sessions :
-                requireNonNull(writeQueues.get(RequestClass.APPEND)).tenants.values()) {
+        for (var sessions : queue.tenants.values()) {
             sessionCount += sessions.size();
+        }
+        for (Request<?> permit : queue.permits) {
+            if (nowNanos - permit.submitNanos < RateLimit.APPEND_WAIT_NANOS) {
+                break;
+            }
+            sessionCount += queue.hasRequestOf(permit.session) ? 0 : 1;
         }
         return sessionCount;
     }
@@ -155,13 +162,21 @@ final class RequestQueue {
             return null;
         }
 
+        /** Permits do not count. */
+        boolean hasRequestOf(StoreSession session) {
+            return tenants.values().stream().anyMatch(sessions -> sessions.containsKey(session));
+        }
+
         void addRequest(Request<?> request) {
             if (request instanceof Request.Permit) {
                 permits.add(request);
-            } else {
-                tenants.computeIfAbsent(request.tag.tenant(), _ -> new LinkedHashMap<>())
-                        .computeIfAbsent(request.session, _ -> new TreeSet<>(OLDEST_FIRST))
-                        .add(request);
+                return;
+            }
+            var sessions = tenants.computeIfAbsent(request.tag.tenant(), _ -> new LinkedHashMap<>());
+            var requests = sessions.computeIfAbsent(request.session, _ -> new TreeSet<>(OLDEST_FIRST));
+            requests.add(request);
+            if (request.failureCount > 0) {
+                sessions.putFirst(request.session, requests);
             }
         }
 

@@ -12,13 +12,13 @@ final class RetrySchedule {
     private static final int FAILURES_BEFORE_WARNING = 10;
     private static final long WARNING_INTERVAL_NANOS = 10_000_000_000L;
 
-    /** The failures of an append's request that are retried without a backoff, unless there is an outage. */
+    /** The failures of an append's or a takeover's request that are retried without a backoff, unless there is an outage. */
     static final int IMMEDIATE_RETRY_COUNT = 3;
 
     /** This many consecutive failures of any requests are an outage. */
     private static final int OUTAGE_FAILURE_COUNT = 16;
 
-    /** The backoff of an append's request extends an outage by at most its length divided by this. */
+    /** The backoff of such a request extends an outage by at most its length divided by this. */
     private static final int OUTAGE_DIVISOR = 4;
 
     /** The same after errors other than throttling, while the bucket answers other requests. The next attempt is then likely to succeed. */
@@ -67,7 +67,7 @@ final class RetrySchedule {
             request.backoffCount = 0;
         }
         request.backoffCount++;
-        if (!request.isForAppend() || !policy.isUnlimited()) {
+        if (!request.delaysAppends() || !policy.isUnlimited()) {
             return policy.computeDelayNanos(request.backoffCount, random);
         }
         boolean outage = consecutiveFailureCount >= OUTAGE_FAILURE_COUNT;

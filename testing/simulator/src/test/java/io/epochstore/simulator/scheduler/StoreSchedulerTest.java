@@ -182,6 +182,34 @@ class StoreSchedulerTest {
     }
 
     @Test
+    void failedRequestIsRepeatedBeforeTheTurnsOfOtherSessions() {
+        runNode(node -> {
+            failFirstAttempts("failing", 3);
+            CompletableFuture<?> failing = node.startReads(node.openSession(), RequestClass.APPEND, "failing", 1);
+            var others = IntStream.range(0, 200)
+                    .mapToObj(_ -> node.startReads(node.openSession(), RequestClass.APPEND, "other", 5))
+                    .toList();
+
+            node.tasks.await(failing);
+
+            assertThat(sentKeys).hasSizeLessThan(200);
+            others.forEach(node.tasks::await);
+        });
+    }
+
+    @Test
+    void takeoverHasTheShortBackoffOfAnAppend() {
+        runNode(node -> {
+            failFirstAttempts("slot", 10);
+            long startMillis = simulation.getTimeMillis();
+
+            node.tasks.await(node.startReads(node.openSession(), RequestClass.TAKEOVER, "slot", 1));
+
+            assertThat(simulation.getTimeMillis() - startMillis).isLessThan(1000);
+        });
+    }
+
+    @Test
     void forkedTaskInheritsTheTag() {
         runNode(node -> {
             var tag = new RequestTag(RequestClass.QUERY, "tenant");
@@ -253,6 +281,15 @@ class StoreSchedulerTest {
             }
 
             assertThat(keys).isEmpty();
+        });
+    }
+
+    private void failFirstAttempts(String key, int failureCount) {
+        store.setFaultInjector(request -> {
+            sentKeys.add(request.key());
+            return request.key().equals(key) && Collections.frequency(sentKeys, key) <= failureCount
+                    ? new StoreFault.Fail(Kind.TRANSIENT)
+                    : new StoreFault.None();
         });
     }
 
