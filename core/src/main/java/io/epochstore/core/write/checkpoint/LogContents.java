@@ -37,6 +37,14 @@ final class LogContents implements AutoCloseable {
     /** Bounds the tasks, each of which reads and verifies one uncached chunk at a time. */
     private static final int MAX_CONCURRENT_READS = 32;
 
+    /**
+     * The reads in flight cover this much of the log's commit times, and at least the following bytes. Commits queue behind them on
+     * the node's link, and the log is still read several times faster than it was written.
+     */
+    private static final long READ_WINDOW_MILLIS = 160;
+
+    private static final long MIN_READ_WINDOW_BYTES = 1 << 20;
+
     /** Sections below this mean size cost more as components of a buffer and of a system call than their copy does. */
     private static final int MIN_MEAN_SECTION_BYTES = 4096;
 
@@ -84,9 +92,17 @@ final class LogContents implements AutoCloseable {
         Parallel.forEach(
                 context.uncancellableScheduler(),
                 "checkpoint-read",
-                MAX_CONCURRENT_READS,
+                computeReadConcurrency(uncached),
                 uncached,
                 chunk -> addChunk(RequestClass.CHECKPOINT.call(() -> tasks.callBound(() -> readChunk(chunk)))));
+    }
+
+    private static int computeReadConcurrency(List<LiveChunk> log) {
+        long spanMillis = log.getLast().getHeader().commitTimeMillis()
+                - log.getFirst().getHeader().commitTimeMillis();
+        long countByTime = READ_WINDOW_MILLIS * log.size() / Math.max(1, spanMillis);
+        long countByBytes = MIN_READ_WINDOW_BYTES * log.size() / LiveChunk.sumSizeBytes(log);
+        return Math.clamp(Math.max(countByTime, countByBytes), 1, MAX_CONCURRENT_READS);
     }
 
     private LogChunk readChunk(LiveChunk chunk) {

@@ -14,7 +14,6 @@ import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.ContainerRuntime;
 import io.epochstore.core.container.MemorySettings;
 import io.epochstore.core.format.layout.Checksums;
-import io.epochstore.knownbug.KnownBug;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -37,38 +36,18 @@ class HotContainerMoveTest {
     private static final int CHECKSUM = Checksums.computeCrc32c(new byte[APPEND_BYTES], 0, APPEND_BYTES);
 
     @Test
-    void inheritedLogStallsNoAppendWithThreeTimesTheDefaultRecoveryMemory() {
-        assertThat(measureStallMillis(3 * MemorySettings.DEFAULT.recoveryBytes()))
-                .isLessThanOrEqualTo(MAX_STALL_MILLIS);
-    }
-
-    @Test
-    void inheritedLogStallsNoAppendWithTheDefaultRecoveryMemory() {
-        long stallMillis = measureStallMillis(MemorySettings.DEFAULT.recoveryBytes());
-
-        KnownBug.expectFailure(
-                "bug-inherited-log-stalls-hot-container",
-                () -> assertThat(stallMillis).isLessThanOrEqualTo(MAX_STALL_MILLIS));
+    void inheritedLogStallsNoAppend() {
+        assertThat(measureStallMillis()).isLessThanOrEqualTo(MAX_STALL_MILLIS);
     }
 
     /** Returns the latency of the slowest append from 2 s before a handoff until 4 s after it. */
-    private static long measureStallMillis(long recoveryBytes) {
+    private static long measureStallMillis() {
         var stallMillis = new AtomicLong();
         LongRunFixture.runScenario(
                 fixture -> {
-                    MemorySettings memory = fixture.config.memory();
                     // The payloads are zeros.
-                    fixture.config = fixture.config
-                            .withSegmentChunks(fixture.config.segmentChunks().withCompressionLevel(0))
-                            .withMemory(new MemorySettings(
-                                    memory.poolBytes(),
-                                    memory.appendBytes(),
-                                    recoveryBytes,
-                                    memory.readBytes(),
-                                    memory.compactionBytes(),
-                                    memory.blockCacheBytes(),
-                                    memory.rowCacheBytes(),
-                                    memory.tableWriteBytes()));
+                    fixture.config = fixture.config.withSegmentChunks(
+                            fixture.config.segmentChunks().withCompressionLevel(0));
                     ContainerRuntime ownerNode = fixture.createNode(1);
                     Container owner = ownerNode.createContainer(CONTAINER_ID);
                     fixture.await(owner.open(TakeoverHint.NONE));
