@@ -4,7 +4,10 @@
 - **Symptom.** A new append that was pipelined behind a resend with another payload was stored, although the document promised `SEQUENCE_GAP`.
 - **Cause.** A node compares a resend with the stored bytes asynchronously. The Java client therefore holds new appends until its resends
   have succeeded, but only its own document had that rule.
-- **Fix.** The steps for raw clients have it too. The node is unchanged: the new append has the writer's next sequence, and its reply says that it was stored.
-- **Open.** Three changes of the node were considered, and none was built. Comparing at once needs the fingerprints of up to 4,096 appends of each writer in memory. Waiting for the comparison stops the container's
-  queue for a commit and a lookup. Refusing the new append as retryable fails raw clients whose resends match.
-- **Test.** `WriterLifetimeTest.appendBehindAMismatchedResendIsNotStored` is expected to fail.
+- **First fix.** The steps for raw clients got that rule, and the node was unchanged.
+- **Fix.** A container compares the resends of its queued commands before it applies them, with one lookup, as it loads their rows. A mismatch is noted in the writer's cached row, and its new appends then get `SEQUENCE_GAP`.
+  The lookup needs no commit, and replaces the one after it.
+- **Cost.** The container's queue waits for that lookup: a search of the live log in memory, and a table block for an original that is already checkpointed. A command whose writers were not cached looks their rows up once more.
+- **Rejected.** Keeping the fingerprints in memory takes up to 32 KB for each writer. Refusing the new append as retryable would make each client send its backlog twice after a crash.
+- **Remains.** The comparison still follows the commit if the original has not committed yet, which needs two payloads for one sequence in one generation, or if its table block is damaged. The note ends with the eviction of the row.
+- **Tests.** `WriterLifetimeTest.appendBehindAMismatchedResendIsNotStored` and `newGenerationAppendsAfterAMismatchedResend`.

@@ -7,12 +7,14 @@ import io.epochstore.core.api.AppendResults;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.Outcome;
 import io.epochstore.core.format.metadata.WriterRow;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.write.commit.Charges;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import java.util.zip.CRC32C;
@@ -25,6 +27,12 @@ public final class AppendCommand extends Command<AppendResults> {
 
     /** Null unless the batch has a duplicate. */
     private @Nullable Duplicates duplicates;
+
+    /** False once the duplicates, if any, are being compared. */
+    private boolean mayHaveDuplicates;
+
+    /** The outcomes of the duplicates whose originals had committed before this command's turn. */
+    private Map<Duplicate, Outcome<Long>> comparisons = Map.of();
 
     private record Duplicates(DuplicateResolver resolver, Map<Integer, Duplicate> byIndex) {}
 
@@ -92,7 +100,8 @@ public final class AppendCommand extends Command<AppendResults> {
 
     @Override
     void pinRows(CachedRows rows, long serial) {
-        rows.writers.pinWriters(appends, serial);
+        mayHaveDuplicates = rows.writers.pinWriters(appends, serial);
+        comparisons = Map.of();
         rows.segments.pinSegments(appends, serial);
         for (int index = 0; appends.hasMetadata() && index < appends.getCount(); index++) {
             AppendMetadata metadata = appends.getMetadata(index);
@@ -100,6 +109,24 @@ public final class AppendCommand extends Command<AppendResults> {
                 AttributeMachine.pinRows(rows, appends.getSegmentId(index), metadata, serial);
             }
         }
+    }
+
+    /** Adds the duplicates that must be compared before the command applies. Its rows must have loaded. */
+    void collectDuplicates(WriterRows writers, List<Duplicate> target) {
+        for (int index = 0; mayHaveDuplicates && index < appends.getCount(); index++) {
+            if (results.getFailure(index) == null && writers.isDuplicate(appends, index)) {
+                target.add(toDuplicate(index));
+            }
+        }
+        mayHaveDuplicates = false;
+    }
+
+    boolean mayHaveDuplicates() {
+        return mayHaveDuplicates;
+    }
+
+    void setComparisons(Map<Duplicate, Outcome<Long>> outcomes) {
+        comparisons = outcomes;
     }
 
     @Override
@@ -111,6 +138,7 @@ public final class AppendCommand extends Command<AppendResults> {
             }
             payloadPosition += appends.getLength(index);
         }
+        comparisons = Map.of();
         return results;
     }
 
@@ -118,7 +146,7 @@ public final class AppendCommand extends Command<AppendResults> {
         try {
             long offset = machine.append(appends, index, payloadPosition, getScope(), serial);
             if (offset == StateMachine.DUPLICATE) {
-                addDuplicate(index, machine.getDuplicateResolver());
+                applyDuplicate(machine, index);
             } else {
                 results.setOffset(index, offset);
             }
@@ -127,16 +155,28 @@ public final class AppendCommand extends Command<AppendResults> {
         }
     }
 
-    private void addDuplicate(int index, DuplicateResolver resolver) {
-        if (duplicates == null) {
-            duplicates = new Duplicates(resolver, new HashMap<>());
+    private void applyDuplicate(StateMachine machine, int index) {
+        Duplicate duplicate = toDuplicate(index);
+        Outcome<Long> outcome = comparisons.get(duplicate);
+        if (outcome == null) {
+            if (duplicates == null) {
+                duplicates = new Duplicates(machine.getDuplicateResolver(), new HashMap<>());
+            }
+            duplicates.byIndex.put(index, duplicate);
+            return;
         }
-        var duplicate = new Duplicate(
+        results.setOutcome(index, outcome);
+        boolean isMismatch =
+                outcome instanceof Outcome.Failure<Long> failure && failure.code() == ErrorCode.RESEND_MISMATCH;
+        machine.applyComparison(appends, index, !isMismatch);
+    }
+
+    private Duplicate toDuplicate(int index) {
+        return new Duplicate(
                 appends.getWriterKey(index),
                 appends.getGeneration(index),
                 appends.getSequence(index),
                 WriterRow.computeFingerprint(appends.getLength(index), appends.getCrc32c(index)));
-        duplicates.byIndex.put(index, duplicate);
     }
 
     @Override

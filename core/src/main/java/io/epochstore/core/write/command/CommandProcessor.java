@@ -11,6 +11,7 @@ import io.epochstore.core.state.segment.NodeRuleCache;
 import io.epochstore.core.write.commit.CommitSettings;
 import io.epochstore.core.write.commit.GroupCommit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
@@ -22,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * Applies an epoch's commands strictly in arrival order. Confined to the epoch's executor.
  *
  * <p>The rows that a command lacks start to load when it arrives, so the loads of queued commands overlap. The queue
- * stops while its head waits for rows, for the rules or for room in the log; admission to the {@link MemoryAccount} bounds it.
+ * stops while its head waits for rows, for the rules, for the comparison of its resends or for room in the log; admission to the {@link MemoryAccount} bounds it.
  */
 public final class CommandProcessor {
     private static final int MAX_CONCURRENT_LOADS = 4;
@@ -43,6 +44,7 @@ public final class CommandProcessor {
     private int runningLoadCount;
 
     private boolean isLoadingRules;
+    private boolean isComparingResends;
     private boolean stopped;
 
     private record LoadResult(Runnable installRows, Optional<StateMachine.InitialState> counters) {}
@@ -120,8 +122,11 @@ public final class CommandProcessor {
     private void applyLoadedCommands() {
         long endSerial = blockedSerials.isEmpty() ? nextSerial : blockedSerials.first();
         for (long serial = nextSerial - queue.size();
-                serial < endSerial && log.hasRoom() && !isLoadingRules;
+                serial < endSerial && log.hasRoom() && !isLoadingRules && !isComparingResends;
                 serial++) {
+            if (queue.element() instanceof AppendCommand append && append.mayHaveDuplicates() && tryStartComparison(endSerial - serial)) {
+                break;
+            }
             if (!rows.rules.tryPrepareCommand(serial)) {
                 startRuleLoad();
                 break;
@@ -132,6 +137,35 @@ public final class CommandProcessor {
             log.endRequest();
         }
         rows.rules.releaseRules();
+    }
+
+    /**
+     * Compares the resends of the first {@code loadedCount} commands with their originals, or returns false if they have none. No later
+     * append of a writer may apply before that, since it must fail if a resend differs.
+     */
+    private boolean tryStartComparison(long loadedCount) {
+        List<AppendCommand> commands = queue.stream()
+                .limit(loadedCount)
+                .filter(AppendCommand.class::isInstance)
+                .map(AppendCommand.class::cast)
+                .filter(AppendCommand::mayHaveDuplicates)
+                .toList();
+        List<Duplicate> duplicates = new ArrayList<>();
+        commands.forEach(command -> command.collectDuplicates(rows.writers, duplicates));
+        if (duplicates.isEmpty()) {
+            return false;
+        }
+        isComparingResends = true;
+        long firstSerial = nextSerial - queue.size();
+        duplicateResolver.compareDuplicates(duplicates, outcomes -> {
+            // After takeUnapplied, the commands may belong to another epoch.
+            if (!queue.isEmpty() && nextSerial - queue.size() == firstSerial) {
+                commands.forEach(command -> command.setComparisons(outcomes));
+            }
+            isComparingResends = false;
+            processQueue();
+        });
+        return true;
     }
 
     /** The task keeps the memory of the loaded rules until the waiting commands have used them. */

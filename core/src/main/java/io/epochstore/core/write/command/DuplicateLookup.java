@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 
 /**
- * Finds the original offsets of duplicates in a snapshot that contains their originals. Blocks; single use.
+ * Finds the original offsets of duplicates in a snapshot. Blocks; single use.
  *
  * <p>The snapshot may also contain requests that were applied after a duplicate, and have since dropped its offset. The
  * duplicate has changed nothing and is still unanswered, so it is then refused as if it had arrived after them.
@@ -51,12 +51,20 @@ final class DuplicateLookup {
                 duplicate -> unresolved.put(new AppendId(duplicate.writer(), duplicate.sequence()), duplicate));
     }
 
-    /** Returns an outcome for each of {@code duplicates}. */
+    /** Returns an outcome for each of {@code duplicates}, whose originals must have committed. */
     static Map<Duplicate, Outcome<Long>> findOutcomes(Snapshot snapshot, List<Duplicate> duplicates) {
         var lookup = new DuplicateLookup(snapshot, duplicates);
         lookup.searchLog();
         lookup.searchTables();
         lookup.refuseUnresolved();
+        return lookup.outcomes;
+    }
+
+    /** Returns the outcomes of those {@code duplicates} whose originals {@code snapshot} contains. */
+    static Map<Duplicate, Outcome<Long>> findComparisons(Snapshot snapshot, List<Duplicate> duplicates) {
+        var lookup = new DuplicateLookup(snapshot, duplicates);
+        lookup.searchLog();
+        lookup.searchTables();
         return lookup.outcomes;
     }
 

@@ -41,6 +41,11 @@ final class DuplicateResolver {
         startLookupIfIdle();
     }
 
+    /** Passes on the outcomes of those {@code duplicates} whose originals have committed, and are readable. */
+    void compareDuplicates(List<Duplicate> duplicates, Consumer<Map<Duplicate, Outcome<Long>>> onOutcomes) {
+        context.startTask("compare-resends", () -> findComparisons(duplicates), onOutcomes);
+    }
+
     /** Answers the remaining duplicates with {@code refusal}. The other appends of their batches keep their outcomes. */
     void close(ContainerException refusal) {
         waiting.addAll(0, running);
@@ -63,6 +68,16 @@ final class DuplicateResolver {
             running = List.of();
             startLookupIfIdle();
         });
+    }
+
+    /** Blocks. */
+    private Map<Duplicate, Outcome<Long>> findComparisons(List<Duplicate> duplicates) {
+        try {
+            return state.read(snapshot -> DuplicateLookup.findComparisons(snapshot, duplicates));
+        } catch (CorruptObjectException _) {
+            // The lookup after the commit reports it.
+            return Map.of();
+        }
     }
 
     /** Blocks. A failure is always retryable, because it also reaches duplicates whose own rows are readable. */

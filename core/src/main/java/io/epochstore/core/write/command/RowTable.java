@@ -170,6 +170,11 @@ abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, 
         return attachments[row];
     }
 
+    final void setAttachment(int row, @Nullable Object attachment) {
+        sizeBytes += estimateAttachmentBytes(attachment) - estimateAttachmentBytes(attachments[row]);
+        attachments[row] = attachment;
+    }
+
     final int findOrInsertRow(K key) {
         Key encoded = encodeKey(key);
         return findOrInsertRow(encoded.first, encoded.second, encoded.third);

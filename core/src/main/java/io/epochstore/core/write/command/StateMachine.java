@@ -254,6 +254,11 @@ final class StateMachine {
             throw newRejection(
                     ErrorCode.SEQUENCE_GAP, appends, index, "the last applied sequence is " + lastSequence, 0);
         }
+        long mismatchedSequence = writers.getMismatchedSequence(writer, appends.getAcknowledgedSequence(index));
+        if (mismatchedSequence != 0) {
+            String reason = "the resend of sequence %d differed from the stored append".formatted(mismatchedSequence);
+            throw newRejection(ErrorCode.SEQUENCE_GAP, appends, index, reason, 0);
+        }
         rows.segments.checkWritable(segment, appends.getSegmentId(index), scope);
         long offset = rows.segments.getLength(segment);
         if (!rows.segments.isOpen(segment)) {
@@ -277,6 +282,11 @@ final class StateMachine {
             attributes.applyOperations(attributeOperations, commandSerial);
         }
         return offset;
+    }
+
+    /** Records the comparison of the duplicate at {@code index} with its original. */
+    void applyComparison(AppendColumns appends, int index, boolean isMatch) {
+        writers.applyComparison(appends, index, isMatch);
     }
 
     private void checkGeneration(AppendColumns appends, int index, int writer) {

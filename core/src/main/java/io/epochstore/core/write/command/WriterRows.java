@@ -10,8 +10,7 @@ import io.epochstore.core.state.segment.WriterState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cached writers. The columns are those of {@link WriterState}. A row has an attachment only if its digest omits
- * the writer's first appends: their number.
+ * The cached writers. The columns are those of {@link WriterState}. A row has an attachment only if one of its {@link RareFields} is not 0.
  */
 final class WriterRows extends RowTable<WriterKey, WriterState> {
     private static final int GENERATION = 0;
@@ -24,16 +23,65 @@ final class WriterRows extends RowTable<WriterKey, WriterState> {
     private static final int RETRYABLE_COUNT_BITS =
             Integer.SIZE - Integer.numberOfLeadingZeros(Limits.MAX_UNACKNOWLEDGED_APPENDS);
 
+    /**
+     * @param omittedCount how many of the writer's first appends its digest omits
+     * @param mismatchedSequence the sequence of a resend of this generation that differed from the stored append. It is not stored,
+     *     since a client that resends to a new owner starts at its oldest unacknowledged append
+     */
+    private record RareFields(long omittedCount, long mismatchedSequence) {
+        static final RareFields NONE = new RareFields(0, 0);
+    }
+
     WriterRows(int maxRowCount, long hashSeed) {
         super(/* keyWords= */ 3, /* valueWords= */ 4, maxRowCount, hashSeed);
     }
 
-    void pinWriters(AppendColumns appends, long commandSerial) {
+    /** Returns false if the rows already show that none of {@code appends} repeats an applied one. */
+    boolean pinWriters(AppendColumns appends, long commandSerial) {
+        boolean mayHaveDuplicates = false;
         for (int index = 0; index < appends.getCount(); index++) {
-            if (pinRow(findWriter(appends, index), commandSerial)) {
+            int row = findWriter(appends, index);
+            if (pinRow(row, commandSerial)) {
                 requestLoad(appends.getWriterKey(index));
             }
+            mayHaveDuplicates |= !isLoaded(row) || appends.getSequence(index) <= getLastSequence(row);
         }
+        return mayHaveDuplicates;
+    }
+
+    /** Returns whether the append repeats an applied one that can still be compared. Its row must be pinned. */
+    boolean isDuplicate(AppendColumns appends, int index) {
+        int row = findWriter(appends, index);
+        long sequence = appends.getSequence(index);
+        return isLoaded(row)
+                && sequence <= getLastSequence(row)
+                && sequence >= getFirstRetryableSequence(row)
+                && appends.getGeneration(index) == getGeneration(row);
+    }
+
+    /** Returns the first sequence whose resend differed, unless the client has processed its result, or 0. */
+    long getMismatchedSequence(int row, long acknowledgedSequence) {
+        long sequence = getRareFields(row).mismatchedSequence();
+        return sequence > acknowledgedSequence ? sequence : 0;
+    }
+
+    /** Records the comparison of a resend with its original. */
+    void applyComparison(AppendColumns appends, int index, boolean isMatch) {
+        int row = findWriter(appends, index);
+        long sequence = appends.getSequence(index);
+        long knownSequence = getMismatchedSequence(row, appends.getAcknowledgedSequence(index));
+        if (isMatch ? sequence == knownSequence : knownSequence == 0 || sequence < knownSequence) {
+            setMismatchedSequence(row, isMatch ? 0 : sequence);
+        }
+    }
+
+    private void setMismatchedSequence(int row, long sequence) {
+        var fields = new RareFields(getRareFields(row).omittedCount(), sequence);
+        setAttachment(row, fields.equals(RareFields.NONE) ? null : fields);
+    }
+
+    private RareFields getRareFields(int row) {
+        return getAttachment(row) instanceof RareFields fields ? fields : RareFields.NONE;
     }
 
     int findWriter(AppendColumns appends, int index) {
@@ -59,7 +107,7 @@ final class WriterRows extends RowTable<WriterKey, WriterState> {
 
     OpenedWriter describeWriter(int row) {
         long lastSequence = getLastSequence(row);
-        long omittedCount = getAttachment(row) instanceof Long count ? count : 0;
+        long omittedCount = getRareFields(row).omittedCount();
         return new OpenedWriter(
                 getGeneration(row), lastSequence, new AppendDigest(lastSequence - omittedCount, getValue(row, DIGEST)));
     }
@@ -70,6 +118,7 @@ final class WriterRows extends RowTable<WriterKey, WriterState> {
         }
         setValue(row, GENERATION, open.generation());
         setValue(row, OPEN_TOKEN, open.openToken());
+        setMismatchedSequence(row, 0);
     }
 
     void applyAppend(int row, AppendColumns appends, int index) {
@@ -104,11 +153,11 @@ final class WriterRows extends RowTable<WriterKey, WriterState> {
         setValue(row, DIGEST, writer.getDigest().value());
         setValue(row, OPEN_TOKEN, writer.getOpenToken());
         long omittedCount = writer.getLastSequence() - writer.getDigest().appendCount();
-        return omittedCount == 0 ? null : omittedCount;
+        return omittedCount == 0 ? null : new RareFields(omittedCount, 0);
     }
 
     @Override
     int estimateAttachmentBytes(@Nullable Object attachment) {
-        return attachment == null ? 0 : 2 * Long.BYTES;
+        return attachment == null ? 0 : 3 * Long.BYTES;
     }
 }

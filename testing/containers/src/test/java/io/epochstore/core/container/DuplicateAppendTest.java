@@ -10,6 +10,7 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -43,15 +44,22 @@ class DuplicateAppendTest {
     void stopDuringLookupRefusesOnlyTheDuplicate() {
         runScenario(NO_BLOCK_CACHE, cluster -> {
             Container container = cluster.openContainer("a");
-            Writer writer = appendTwiceAndCheckpoint(cluster, container);
+            Writer writer = cluster.createSegment(container, "truck");
+            var confirmation = new CompletableFuture<Void>();
+            CompletableFuture<Long> duplicate = resendBeforeTheCommit(cluster, container, writer, confirmation);
+            cluster.await(container.checkpointNow());
+            cluster.sleepMillis(2000);
             CompletableFuture<Void> release = holdReads(cluster, "/table/");
-            var outcomes = container.append(List.of(writer.newAppend(2, "bb"), writer.newAppend(3, "ccc")), () -> {});
+            confirmation.complete(null);
+            cluster.sleepMillis(500);
+            var outcomes = container.append(List.of(writer.newAppend(3, "ccc"), writer.newAppend(3, "ccc")), () -> {});
             cluster.sleepMillis(2000);
             container.close();
 
             assertThat(cluster.await(outcomes))
                     .map(DuplicateAppendTest::getOffsetOrErrorCode)
-                    .containsExactly(ErrorCode.NOT_OWNER, 3L);
+                    .containsExactly(3L, ErrorCode.NOT_OWNER);
+            cluster.assertFailure(ErrorCode.NOT_OWNER, duplicate);
             release.complete(null);
             assertThat(cluster.append(cluster.openContainer("b"), writer.newAppend(2, "bb")))
                     .isEqualTo(1);
@@ -63,11 +71,9 @@ class DuplicateAppendTest {
     void duplicateIsRefusedIfLaterRequestDropsItsOffsetBeforeTheLookup(ErrorCode expectedCode) {
         runScenario(NO_BLOCK_CACHE, cluster -> {
             Container container = cluster.openContainer("a");
-            Writer writer = appendTwiceAndCheckpoint(cluster, container);
-            CompletableFuture<Void> release = holdReads(cluster, "/epoch/");
-            CompletableFuture<Long> duplicate = cluster.startAppend(container, writer.newAppend(2, "bb"));
-            cluster.sleepMillis(500);
-            cluster.clearFaults();
+            Writer writer = cluster.createSegment(container, "truck");
+            var release = new CompletableFuture<Void>();
+            CompletableFuture<Long> duplicate = resendBeforeTheCommit(cluster, container, writer, release);
             switch (expectedCode) {
                 case WRITER_FENCED -> cluster.openWriter(container, writer.segmentId(), writer.writerId());
                 case SEGMENT_NOT_FOUND -> cluster.await(container.deleteSegment(writer.segmentId()));
@@ -80,6 +86,42 @@ class DuplicateAppendTest {
             release.complete(null);
             cluster.assertFailure(expectedCode, duplicate);
         });
+    }
+
+    @Test
+    void stopDuringComparisonAppliesNothingBehindTheDuplicate() {
+        runScenario(NO_BLOCK_CACHE, cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = appendTwiceAndCheckpoint(cluster, container);
+            CompletableFuture<Void> release = holdReads(cluster, "/table/");
+            var outcomes = container.append(List.of(writer.newAppend(2, "bb"), writer.newAppend(3, "ccc")), () -> {});
+            cluster.sleepMillis(2000);
+            container.close();
+
+            cluster.assertFailure(ErrorCode.NOT_OWNER, outcomes);
+            release.complete(null);
+            assertThat(cluster.readAll(cluster.openContainer("b"), writer)).isEqualTo("abb");
+        });
+    }
+
+    /** Appends twice, and resends the second while it commits, so that its lookup follows the {@code confirmation} of the ownership. */
+    private static CompletableFuture<Long> resendBeforeTheCommit(
+            TestCluster cluster, Container container, Writer writer, CompletableFuture<Void> confirmation) {
+        cluster.append(container, writer.newAppend(1, "a"));
+        cluster.sleepMillis(2000);
+        cluster.injectFault(request -> request.key().contains("/log/"), new StoreFault.Delay(Duration.ofMillis(400)));
+        CompletableFuture<Long> original = cluster.startAppend(container, writer.newAppend(2, "bb"));
+        cluster.sleepMillis(20);
+        cluster.injectFault(
+                request -> request.operation() == StoreRequest.Operation.READ
+                        && request.key().contains("/epoch/"),
+                new StoreFault.Hold(confirmation));
+        assertThat(original).isNotDone();
+        CompletableFuture<Long> duplicate = cluster.startAppend(container, writer.newAppend(2, "bb"));
+        cluster.await(original);
+        cluster.sleepMillis(100);
+        cluster.clearFaults();
+        return duplicate;
     }
 
     private static Writer appendTwiceAndCheckpoint(TestCluster cluster, Container container) {

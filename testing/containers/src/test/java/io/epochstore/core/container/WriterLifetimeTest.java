@@ -11,7 +11,6 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.container.TestCluster.Writer;
-import io.epochstore.knownbug.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -63,19 +62,45 @@ class WriterLifetimeTest {
         });
     }
 
-    @Test
-    void appendBehindAMismatchedResendIsNotStored() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appendBehindAMismatchedResendIsNotStored(boolean afterTakeover) {
         runScenario(cluster -> {
             Container container = cluster.openContainer("a");
             Writer writer = cluster.createSegment(container, "truck");
             cluster.append(container, writer.newAppend(1, "one"));
+            if (afterTakeover) {
+                cluster.await(container.checkpointNow());
+                container = cluster.openContainer("b");
+            }
 
-            cluster.await(
-                    container.append(List.of(writer.newAppend(1, "other"), writer.newAppend(2, "two")), () -> {}));
+            var together = container.append(List.of(writer.newAppend(1, "other"), writer.newAppend(2, "two")), () -> {});
+            var pipelined = cluster.startAppend(container, writer.newAppend(2, "two"));
 
-            String stored = cluster.readAll(container, writer);
-            KnownBug.expectFailure(
-                    "bug-api-steps-omit-resend-rule", () -> assertThat(stored).isEqualTo("one"));
+            assertThat(cluster.await(together))
+                    .extracting(outcome -> outcome instanceof Outcome.Failure<Long> failure ? failure.code() : null)
+                    .containsExactly(ErrorCode.RESEND_MISMATCH, ErrorCode.SEQUENCE_GAP);
+            cluster.assertFailure(ErrorCode.SEQUENCE_GAP, pipelined);
+            cluster.assertFailure(ErrorCode.SEQUENCE_GAP, cluster.startAppend(container, writer.newAppend(2, "late")));
+            assertThat(cluster.readAll(container, writer)).isEqualTo("one");
+
+            assertThat(cluster.await(
+                            container.append(List.of(writer.newAppend(1, "one"), writer.newAppend(2, "two")), () -> {})))
+                    .containsExactly(new Outcome.Success<>(0L), new Outcome.Success<>(3L));
+        });
+    }
+
+    @Test
+    void newGenerationAppendsAfterAMismatchedResend() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(container, "truck");
+            cluster.append(container, writer.newAppend(1, "one"));
+            cluster.assertFailure(ErrorCode.RESEND_MISMATCH, cluster.startAppend(container, writer.newAppend(1, "other")));
+
+            Writer reopened = cluster.openWriter(container, writer.segmentId(), writer.writerId());
+
+            assertThat(cluster.append(container, reopened.newAppend(2, "two"))).isEqualTo(3);
         });
     }
 
