@@ -17,6 +17,14 @@ The wrong guess was that silence means an outage. This node stalls for 10 to 60 
 **Limit.** A container that goes from a short backlog into an outage, and returns much slower, can still have more appends than it completes. Refusing those would block writers in every long outage.
 
 **Why it was reverted.** An independent model reviewer showed that it refuses appends to a healthy container, against the documented rule for sizing the buffer. After 100 appends a second, `tryReserve` refused 82,845 of a burst of
-100,000, which is 33 MB of a buffer of 512 MiB. After stalls of 5, 10 and 50 s at 15,000 a second, it refused 1,500, 6,000 and 127,500. Callers of `tryAppend` would drop data that 0.2.0 kept. The bug is open.
+100,000, which is 33 MB of a buffer of 512 MiB. After stalls of 5, 10 and 50 s at 15,000 a second, it refused 1,500, 6,000 and 127,500. Callers of `tryAppend` would drop data that 0.2.0 kept.
 
-**Test.** `OverloadedContainerTest.writersAreSlowedBeforeTheirAppendsTimeOut`.
+**Fix.** The second `BacklogLimit` separates the three cases that the first confused. A burst only delays callers that can wait, while acknowledgements double the limit. A silence of 2 s lifts the limit, and what
+was buffered stays permitted while it drains. `tryAppend` is refused, and silence lifts nothing, only after the container has been measured to be saturated. The reviewer's bursts and stalls are now tests, without a refusal.
+
+**Cost.** A blocking burst above 8 MiB waits for a few round trips, or for 2 s if its container is down.
+
+**Remains.** The limit needs a measurement. A burst of `tryAppend` within the first 2 s, or a stall of a container that was keeping up, can still buffer more than the container then completes. Appends that
+each take over 2 s on their link look like a stall; `awaitUploadWindow` covers them.
+
+**Test.** `OverloadedContainerTest`.

@@ -114,7 +114,7 @@ public final class SegmentWriter implements AutoCloseable {
     }
 
     /**
-     * Appends {@code payload} atomically, and blocks first while the client's append buffer is full. If this method
+     * Appends {@code payload} atomically, and blocks first while the container is too far behind, or the client's append buffer is full. If this method
      * throws, nothing was appended and the writer remains usable. If the client is closed, or the buffer stays full for
      * the request timeout, the returned future has already failed.
      *
@@ -246,7 +246,7 @@ public final class SegmentWriter implements AutoCloseable {
             ByteString payload, long expectedOffset, AppendAnnotation annotation) {
         validatePayload(payload);
         int sizeBytes = payload.size() + annotation.getSerializedSize();
-        if (pipeline.getBuffer().tryReserve(session.bufferAccount, sizeBytes)) {
+        if (pipeline.getBuffer().tryReserve(session.bufferAccount, sizeBytes, /* canWait= */ true)) {
             return submitReserved(payload, expectedOffset, annotation);
         }
         RuntimeException rejection = getRejection();
@@ -289,7 +289,7 @@ public final class SegmentWriter implements AutoCloseable {
         if (getRejection() == null) {
             admissionFailure = pipeline.getBuffer().isClosed()
                     ? pipeline.getExceptions().createClosedClient()
-                    : new UnavailableException("append to container %s timed out after %s ms: the append buffer is full"
+                    : new UnavailableException("append to container %s timed out after %s ms: the append buffer is full, or the container has too many unacknowledged appends"
                             .formatted(
                                     session.containerId, pipeline.getTimeout().toMillis()));
         }

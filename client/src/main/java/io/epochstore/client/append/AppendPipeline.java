@@ -33,6 +33,8 @@ public final class AppendPipeline {
     private static final int TIMEOUT_CHECKS_PER_TIMEOUT = 10;
     private static final Duration MAX_TIMEOUT_CHECK_INTERVAL = Duration.ofSeconds(10);
 
+    private static final Duration WAITER_CHECK_INTERVAL = Duration.ofMillis(250);
+
     /** Bounds one loop task while application threads submit faster than the loop accepts. */
     private static final int MAX_APPENDS_PER_DRAIN = 16_384;
 
@@ -44,6 +46,7 @@ public final class AppendPipeline {
     private final Duration timeout;
     private final Queue<PendingAppend> submitted = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
+    private final AtomicBoolean waiterCheckScheduled = new AtomicBoolean();
     private final Map<Integer, ContainerAppendQueue> queues = new HashMap<>();
     private final int[] lastBulkIndexByContainer;
     private final Map<Connection, AppendStream> streams = new HashMap<>();
@@ -57,7 +60,7 @@ public final class AppendPipeline {
             CallDispatcher dispatcher, RoutingTable routes, long bufferBytes, Duration linger, Duration timeout) {
         this.dispatcher = dispatcher;
         this.routes = routes;
-        this.buffer = new AppendBuffer(bufferBytes);
+        this.buffer = new AppendBuffer(bufferBytes, timeout, dispatcher.getLoop()::nanoTime);
         this.pacer = new SendPacer(linger, dispatcher.getLoop().nanoTime());
         this.lastBulkIndexByContainer = new int[routes.getContainerCount()];
         this.timeout = timeout;
@@ -96,6 +99,7 @@ public final class AppendPipeline {
     public Optional<AppendBuffer.Waiter> reserveMemory(AppendBuffer.Account writer, int payloadBytes) {
         checkState(!getLoop().isLoopThread(), "append would block the client's event loop");
         AppendBuffer.Waiter waiter = buffer.addWaiter(writer, payloadBytes);
+        scheduleWaiterCheck();
         ScheduledTask timer = getLoop().schedule(timeout, () -> buffer.cancelWaiter(waiter));
         try {
             getLoop().getCallbacks().awaitAppends(waiter.result());
@@ -109,6 +113,16 @@ public final class AppendPipeline {
             timer.cancel();
         }
         return waiter.result().join() ? Optional.of(waiter) : Optional.empty();
+    }
+
+    private void scheduleWaiterCheck() {
+        if (buffer.hasWaiters() && waiterCheckScheduled.compareAndSet(false, true)) {
+            getLoop().schedule(WAITER_CHECK_INTERVAL, () -> {
+                waiterCheckScheduled.set(false);
+                buffer.serveWaiters();
+                scheduleWaiterCheck();
+            });
+        }
     }
 
     /** Blocks while the submitted append of {@code reservation} uses its caller's memory. An interrupt only ends the wait. */

@@ -359,15 +359,16 @@ public final class WriterSession {
     }
 
     private <R> void completeAppend(PendingAppend append, AppendFuture<R> result, long offset) {
+        pipeline.getBuffer().releaseAcknowledged(bufferAccount, append.sizeBytes);
         resolveAppend(append, result, CompletableFuture.completedFuture(result.createResult(append.sequence, offset)));
     }
 
     private void rejectAppend(PendingAppend append, RuntimeException exception) {
+        pipeline.getBuffer().release(bufferAccount, append.sizeBytes);
         resolveAppend(append, append.result, CompletableFuture.failedFuture(exception));
     }
 
     private <R> void resolveAppend(PendingAppend append, AppendFuture<R> result, CompletableFuture<R> outcome) {
-        pipeline.getBuffer().release(bufferAccount, append.sizeBytes);
         append.payload = ByteString.EMPTY;
         pipeline.getLoop().getCallbacks().queueResult(result, outcome, () -> {
             deliveringSequence.advanceTo(append.sequence);

@@ -1,5 +1,6 @@
 package io.epochstore.client.flow;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A container may hold as much as is still free, so unavailable containers leave memory to the others.
  *   <li>For a writer that holds less than the average of its container, that limit is doubled, so another writer's backlog
  *       does not refuse it.
+ *   <li>A container holds no more than its {@link BacklogLimit}, except for writers that hold far less than its average.
  *   <li>The waiters of a container are served in order. A new append overtakes them only if its writer then holds no more than
  *       the first waiter's.
  *   <li>One append at a time, whose own size is the obstacle, is accepted in addition to the capacity. Freeing memory for it
@@ -30,7 +33,12 @@ public final class AppendBuffer {
     /** An estimate of the heap that an append needs besides its payload. */
     private static final int OVERHEAD_BYTES = 200;
 
+    /** A writer with less than this fraction of its container's average does not wait for the backlog of others. */
+    private static final int LIGHT_WRITER_DIVISOR = 8;
+
     private final long capacityBytes;
+    private final Duration requestTimeout;
+    private final LongSupplier nanoClock;
     private final Map<Integer, ContainerShare> containers = new HashMap<>();
     private final Set<ContainerShare> containersWithWaiters = new LinkedHashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -41,18 +49,26 @@ public final class AppendBuffer {
     private long usedBytes;
     private boolean closed;
 
-    public AppendBuffer(long capacityBytes) {
+    public AppendBuffer(long capacityBytes, Duration requestTimeout, LongSupplier nanoClock) {
         this.capacityBytes = capacityBytes;
+        this.requestTimeout = requestTimeout;
+        this.nanoClock = nanoClock;
     }
 
     public synchronized Account openAccount(int containerId) {
-        return new Account(containers.computeIfAbsent(containerId, id -> new ContainerShare()));
+        return new Account(containers.computeIfAbsent(containerId, id -> new ContainerShare(new BacklogLimit(requestTimeout, nanoClock))));
     }
 
-    /** Reserves memory if it is available and the buffer is open. */
-    public synchronized boolean tryReserve(Account writer, int payloadBytes) {
+    /** Reserves memory if it is available and the buffer is open, for a caller that cannot wait. */
+    public boolean tryReserve(Account writer, int payloadBytes) {
+        return tryReserve(writer, payloadBytes, /* canWait= */ false);
+    }
+
+    /** With {@code canWait}, the caller calls {@link #addWaiter} after a refusal. */
+    public synchronized boolean tryReserve(Account writer, int payloadBytes, boolean canWait) {
         Waiter first = writer.container.waiters.peek();
         return (first == null || writer.heldBytes + payloadBytes + OVERHEAD_BYTES <= getTotalBytes(first.writer()))
+                && isWithinBacklogLimit(writer, payloadBytes, canWait)
                 && tryAllocate(writer, payloadBytes, /* waiter= */ null);
     }
 
@@ -70,6 +86,11 @@ public final class AppendBuffer {
         if (waiter.result().complete(false)) {
             serveWaiters();
         }
+    }
+
+    public synchronized void releaseAcknowledged(Account writer, int payloadBytes) {
+        writer.container.backlogLimit.recordAcknowledgement(payloadBytes + OVERHEAD_BYTES);
+        release(writer, payloadBytes);
     }
 
     public synchronized void release(Account writer, int payloadBytes) {
@@ -101,8 +122,19 @@ public final class AppendBuffer {
         return drained;
     }
 
+    public synchronized boolean hasWaiters() {
+        return !containersWithWaiters.isEmpty();
+    }
+
     public synchronized boolean isClosed() {
         return closed;
+    }
+
+    private static boolean isWithinBacklogLimit(Account writer, int payloadBytes, boolean canWait) {
+        int sizeBytes = payloadBytes + OVERHEAD_BYTES;
+        ContainerShare container = writer.container;
+        return container.backlogLimit.admitsAppend(container.heldBytes, sizeBytes, canWait)
+                || (writer.heldBytes + sizeBytes) * container.holderCount * LIGHT_WRITER_DIVISOR <= container.heldBytes;
     }
 
     private boolean tryAllocate(Account writer, int payloadBytes, @Nullable Waiter waiter) {
@@ -151,7 +183,8 @@ public final class AppendBuffer {
         usedBytes += deltaBytes;
     }
 
-    private void serveWaiters() {
+    /** A stall of a container lifts its backlog limit without any other call, so call this periodically while there are waiters. */
+    public synchronized void serveWaiters() {
         for (ContainerShare container : containersWithWaiters) {
             while (!container.waiters.isEmpty() && tryServe(container.waiters.element())) {
                 container.waiters.remove();
@@ -164,7 +197,7 @@ public final class AppendBuffer {
     }
 
     private boolean tryServe(Waiter waiter) {
-        if (!waiter.result().isDone() && (closed || tryAllocate(waiter.writer(), waiter.payloadBytes(), waiter))) {
+        if (!waiter.result().isDone() && (closed || (isWithinBacklogLimit(waiter.writer(), waiter.payloadBytes(), /* canWait= */ true) && tryAllocate(waiter.writer(), waiter.payloadBytes(), waiter)))) {
             waiter.result().complete(!closed);
         }
         return waiter.result().isDone();
@@ -195,11 +228,16 @@ public final class AppendBuffer {
 
     private static final class ContainerShare {
         private final Queue<Waiter> waiters = new ArrayDeque<>(0);
+        private final BacklogLimit backlogLimit;
         private long heldBytes;
 
         private @Nullable OversizedAppend oversized;
 
         /** The number of writers that hold memory. */
         private int holderCount;
+
+        private ContainerShare(BacklogLimit backlogLimit) {
+            this.backlogLimit = backlogLimit;
+        }
     }
 }

@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.client.flow.AppendBuffer.Account;
 import io.epochstore.client.flow.AppendBuffer.Waiter;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 final class AppendBufferTest {
     /** With its overhead, an append of this size is a thousandth of the buffer. */
     private static final int SMALL_BYTES = 800;
 
-    private final AppendBuffer buffer = new AppendBuffer(1_000_000);
+    private final AppendBuffer buffer = new AppendBuffer(1_000_000, Duration.ofMinutes(2), () -> 0);
     private final Account backlogged = buffer.openAccount(0);
     private final Account neighbor = buffer.openAccount(0);
 
