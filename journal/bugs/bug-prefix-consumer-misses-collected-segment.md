@@ -8,6 +8,13 @@ Found by an independent model tester. A segment was created, expired and deleted
 
 **Cost.** The row and the attributes stay for 24 hours, and the empty segment is listed as recoverable.
 
-**Remains.** A consumer that is disconnected for longer than the grace period still misses such a segment. The gap in the ids shows that some segment was collected, but not its name, so an error would be false for every other prefix. Keeping each name for good would grow without a bound.
+**Remains.** A consumer that is disconnected for longer than the grace period still misses such a segment. No fix exists within the stored format:
+
+| Option | Why not |
+|---|---|
+| Report a gap in the ids above the discovery mark | Segment ids and writer generations share one counter, so each `OpenWriter` leaves a gap |
+| Report a position that is older than the grace period | It would fail every consumer that returns after a day, in each container, and a strict listener could never resume |
+| Keep each name for good | It grows without a bound, and an erasure must remove names |
+| Store the highest collected id, and report it if it is not below the mark | It needs a new counter, which repair must rebuild, and marks that advance with other prefixes' segments. The error would still be false for other prefixes. This is the next step |
 
 **Tests.** `PrefixTest.consumerLearnsOfASegmentThatExpiredWhileItWasDisconnected`, and an expected failure for a disconnection beyond the grace period.

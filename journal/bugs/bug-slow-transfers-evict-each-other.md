@@ -20,4 +20,4 @@
 - **Tests.** `FrameConnectionTest.largeRequestsOnASaturatedLinkWaitForMemory`, `EvictingBudgetTest` and
   `ListenerMemoryTest.progressOfAConnectionProtectsOnlyItsStreamsWithAnOpenWindow`. `ListenerMemoryTest.largeGrpcAppendsWaitForMemory` covers gRPC.
 - **Regression.** An independent model tester's 14 slow uploads filled the budget, and delayed other appends of 1 MiB or more by 75 s. With ten, the delay was 64 s
-  instead of 0.4 s. The fix stays, since 60 slow clients now all succeed, of which 33 failed before. This delay is [an open bug](bug-slow-uploads-delay-large-appends.md).
+  instead of 0.4 s. The fix stays, since 60 slow clients now all succeed, of which 33 failed before. This delay was [fixed later](bug-slow-uploads-delay-large-appends.md).

@@ -289,9 +289,11 @@ public final class SegmentWriter implements AutoCloseable {
         if (getRejection() == null) {
             admissionFailure = pipeline.getBuffer().isClosed()
                     ? pipeline.getExceptions().createClosedClient()
-                    : new UnavailableException("append to container %s timed out after %s ms: the append buffer is full, or the container has too many unacknowledged appends"
-                            .formatted(
-                                    session.containerId, pipeline.getTimeout().toMillis()));
+                    : new UnavailableException(
+                            "append to container %s timed out after %s ms: the append buffer is full, or the container has too many unacknowledged appends"
+                                    .formatted(
+                                            session.containerId,
+                                            pipeline.getTimeout().toMillis()));
         }
         return CompletableFuture.failedFuture(requireNonNull(getRejection()));
     }

@@ -77,12 +77,13 @@ class ListenerMemoryTest {
 
     @Test
     void appendEvictsClientsThatStoppedWithinTheirRequests() throws Exception {
-        for (int index = 0; index < 40; index++) {
+        for (int index = 0; index < 39; index++) {
             RawConnection connection = openConnection();
             connection.startCall(SegmentServiceGrpc.getAppendMethod());
             connection.sendPartialRequest(4200 << 10, 100 << 10);
         }
-        waitUntil("the budget has less than 4 MiB left", () -> listener.getChargedBytes("requests") > 165 << 20);
+        // A request of 4 MiB must leave another 2 free.
+        waitUntil("the budget has less than 6 MiB left", () -> listener.getChargedBytes("requests") > 162 << 20);
         Thread.sleep(600); // Exceeds the stall timeout.
 
         var call = segments.append();

@@ -56,7 +56,8 @@ public final class AppendBuffer {
     }
 
     public synchronized Account openAccount(int containerId) {
-        return new Account(containers.computeIfAbsent(containerId, id -> new ContainerShare(new BacklogLimit(requestTimeout, nanoClock))));
+        return new Account(containers.computeIfAbsent(
+                containerId, id -> new ContainerShare(new BacklogLimit(requestTimeout, nanoClock))));
     }
 
     /** Reserves memory if it is available and the buffer is open, for a caller that cannot wait. */
@@ -197,7 +198,10 @@ public final class AppendBuffer {
     }
 
     private boolean tryServe(Waiter waiter) {
-        if (!waiter.result().isDone() && (closed || (isWithinBacklogLimit(waiter.writer(), waiter.payloadBytes(), /* canWait= */ true) && tryAllocate(waiter.writer(), waiter.payloadBytes(), waiter)))) {
+        if (!waiter.result().isDone()
+                && (closed
+                        || (isWithinBacklogLimit(waiter.writer(), waiter.payloadBytes(), /* canWait= */ true)
+                                && tryAllocate(waiter.writer(), waiter.payloadBytes(), waiter)))) {
             waiter.result().complete(!closed);
         }
         return waiter.result().isDone();

@@ -32,7 +32,9 @@ final class OverloadedContainerTest {
 
     private void runLoad(int durationSeconds, int offeredRate, int acknowledgementRate) {
         for (int endStep = step + durationSeconds * STEPS_PER_SECOND; step < endStep; step++) {
-            for (int count = 0; count < acknowledgementRate / STEPS_PER_SECOND && submissionSteps.poll() != null; count++) {
+            for (int count = 0;
+                    count < acknowledgementRate / STEPS_PER_SECOND && submissionSteps.poll() != null;
+                    count++) {
                 buffer.releaseAcknowledged(writer, payloadBytes);
                 acknowledgedCount++;
             }

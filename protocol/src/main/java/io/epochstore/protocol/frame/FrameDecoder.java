@@ -27,7 +27,7 @@ public final class FrameDecoder implements AutoCloseable {
             return true;
         }
 
-        /** Returns an empty buffer for an incomplete body. It replaces any earlier one of that body. */
+        /** Returns an empty buffer for an incomplete body. It replaces any earlier one of that body, and may be as small as the admitted bytes. */
         ByteBuf allocateBody(int capacityBytes);
 
         /** {@code body} is valid during the call, unless the listener retains it. */

@@ -56,6 +56,11 @@ public final class FrameConnection {
     /** A request reserves its whole size once one part in this many has arrived, so that a mere header reserves nothing. */
     private static final int RESERVATION_DIVISOR = 256;
 
+    /** A request is fast if this much of it arrives within {@link #SPEED_TEST_DURATION}. It needs no reservation for that. */
+    private static final int SPEED_TEST_BYTES = 512 << 10;
+
+    private static final Duration SPEED_TEST_DURATION = Duration.ofMillis(300);
+
     private static final Duration RESERVATION_RETRY_DELAY = Duration.ofMillis(100);
 
     /** Four times the interval of a client's keepalives. A silent connection is closed within twice this time. */
@@ -320,6 +325,11 @@ public final class FrameConnection {
     private final class FrameListener implements FrameDecoder.Listener {
         private int chargedBodyBytes;
 
+        // Of the incomplete body.
+        private @Nullable Long bodyStartNanos;
+        private boolean isSpeedTested;
+        private boolean isFast;
+
         @Override
         public void checkHeader(FrameType type, long bodyBytes) {
             if (active != null && type == FrameType.MESSAGE) {
@@ -335,19 +345,45 @@ public final class FrameConnection {
 
         @Override
         public boolean admitBody(int bodyBytes, int receivedBytes) {
-            if (active == null || chargedBodyBytes == bodyBytes || receivedBytes <= bodyBytes / RESERVATION_DIVISOR) {
+            if (active == null || chargedBodyBytes == bodyBytes) {
                 return true;
             }
-            if (!active.requestAccount.tryReserve(bodyBytes - chargedBodyBytes)) {
-                throttleInput(RESERVATION_RETRY_DELAY);
-                return false;
+            Account account = active.requestAccount;
+            if (bodyStartNanos == null) {
+                bodyStartNanos = account.getStallClockNanos();
             }
-            chargedBodyBytes = bodyBytes;
-            return true;
+            if (receivedBytes <= bodyBytes / RESERVATION_DIVISOR) {
+                return true;
+            }
+            boolean isTestRunning = account.getStallClockNanos() - bodyStartNanos <= SPEED_TEST_DURATION.toNanos();
+            isFast |= isTestRunning && receivedBytes >= Math.min(bodyBytes, SPEED_TEST_BYTES);
+            int missingBytes = bodyBytes - chargedBodyBytes;
+            if (isFast ? account.tryReserve(missingBytes) : account.tryReserveForSlowTransfer(missingBytes)) {
+                chargedBodyBytes = bodyBytes;
+                isSpeedTested = false;
+                return true;
+            }
+            isSpeedTested = isTestRunning && !isFast && tryChargeSpeedTest(account, bodyBytes, receivedBytes);
+            if (!isSpeedTested) {
+                throttleInput(RESERVATION_RETRY_DELAY);
+            }
+            return isSpeedTested;
+        }
+
+        private boolean tryChargeSpeedTest(Account account, int bodyBytes, int receivedBytes) {
+            int capacityBytes =
+                    Math.min(Math.min(bodyBytes - 1, SPEED_TEST_BYTES), 2 * Integer.highestOneBit(receivedBytes));
+            if (receivedBytes > chargedBodyBytes
+                    && account.tryChargeWithoutEviction(
+                            capacityBytes - chargedBodyBytes, /* leavesHeadroom= */ false)) {
+                chargedBodyBytes = capacityBytes;
+            }
+            return receivedBytes <= chargedBodyBytes;
         }
 
         @Override
-        public ByteBuf allocateBody(int capacityBytes) {
+        public ByteBuf allocateBody(int proposedBytes) {
+            int capacityBytes = isSpeedTested ? Math.min(proposedBytes, chargedBodyBytes) : proposedBytes;
             if (active != null && capacityBytes > chargedBodyBytes) {
                 chargeRequests(capacityBytes - chargedBodyBytes);
                 chargedBodyBytes = capacityBytes;
@@ -378,6 +414,9 @@ public final class FrameConnection {
                 current.requestAccount.release(chargedBodyBytes);
                 chargedBodyBytes = 0;
             }
+            bodyStartNanos = null;
+            isSpeedTested = false;
+            isFast = false;
             handlerReadiness = current.handler.onRequest(body);
             if (!handlerReadiness.isDone()) {
                 Futures.addListener(handlerReadiness, () -> socket.execute(FrameConnection.this::resumeInput));

@@ -93,7 +93,7 @@ final class RequestMeter {
 
     void tryReserveMessage() {
         long totalBytes = getRetainedBytes() + missingBodyBytes + missingBodyBytes / OVERHEAD_DIVISOR;
-        if (account.tryReserve(Math.max(0, totalBytes - account.getChargedBytes()))) {
+        if (account.tryReserveForSlowTransfer(Math.max(0, totalBytes - account.getChargedBytes()))) {
             reservedBytes = totalBytes;
         }
     }

@@ -47,6 +47,7 @@ public final class RpcServer implements AutoCloseable {
     private final ListenerProtocols protocols;
     private final InetSocketAddress address;
     private final Server server;
+    private final StallClock stallClock;
     private boolean listening;
 
     public RpcServer(
@@ -56,10 +57,10 @@ public final class RpcServer implements AutoCloseable {
             String clusterId,
             EventLoopPool eventLoops,
             ByteBufAllocator allocator) {
-        this(address, security, limits, clusterId, eventLoops, allocator, System::nanoTime);
+        this(address, security, limits, clusterId, eventLoops, allocator, /* stallNanoClock= */ null);
     }
 
-    /** {@code stallNanoClock} measures how long a client has transferred nothing. */
+    /** {@code stallNanoClock} measures how long a client has transferred nothing. It replaces the {@link StallClock}. */
     public RpcServer(
             InetSocketAddress address,
             ListenerSecurity security,
@@ -67,13 +68,16 @@ public final class RpcServer implements AutoCloseable {
             String clusterId,
             EventLoopPool eventLoops,
             ByteBufAllocator allocator,
-            LongSupplier stallNanoClock) {
+            @Nullable LongSupplier stallNanoClock) {
         TransportLogFilter.installFilters();
+        this.stallClock = new StallClock(eventLoops);
         this.gateway = new SegmentGateway(
                 security,
                 clusterId,
                 ListenerBudgets.create(
-                        MemoryPool.ofAllocator(limits.poolBytes(), allocator), limits.heapBytes(), stallNanoClock));
+                        MemoryPool.ofAllocator(limits.poolBytes(), allocator),
+                        limits.heapBytes(),
+                        stallNanoClock == null ? stallClock : stallNanoClock));
         this.protocols = new ListenerProtocols(security, gateway, frameMethods, eventLoops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address, MeteringNegotiator.createCredentials())
                 .bossEventLoopGroup(eventLoops)
@@ -142,6 +146,7 @@ public final class RpcServer implements AutoCloseable {
     /** Lets queued responses reach their clients, then cancels all calls. */
     @Override
     public void close() {
+        stallClock.close();
         try {
             server.shutdown().awaitTermination(SHUTDOWN_GRACE_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException _) {
@@ -166,6 +171,7 @@ public final class RpcServer implements AutoCloseable {
         }
         try {
             server.start();
+            stallClock.start();
             listening = true;
         } catch (IOException failure) {
             throw new UncheckedIOException(

@@ -201,7 +201,7 @@ public final class EvictingBudget {
 
         /** Returns false if {@code bytes} do not fit even after evictions, or if the account is closed. */
         public boolean tryCharge(long bytes) {
-            return tryChargeWithEviction(bytes, /* reservation= */ false);
+            return tryChargeWithEviction(bytes, /* reservation= */ false, /* spareBytes= */ 0);
         }
 
         /**
@@ -209,17 +209,26 @@ public final class EvictingBudget {
          * evict each other only for a small account, or if they could otherwise deadlock.
          */
         public boolean tryReserve(long bytes) {
-            return tryChargeWithEviction(bytes, /* reservation= */ true);
+            return tryChargeWithEviction(bytes, /* reservation= */ true, /* spareBytes= */ 0);
         }
 
-        private boolean tryChargeWithEviction(long bytes, boolean reservation) {
+        /**
+         * Like {@link #tryReserve}, for a transfer that may take minutes. It leaves over half as much free as the account then holds, so
+         * that such transfers exclude neither much smaller ones, nor one that is known to be fast.
+         */
+        public boolean tryReserveForSlowTransfer(long bytes) {
+            long totalBytes = chargedBytes + bytes;
+            return tryChargeWithEviction(bytes, /* reservation= */ true, isSmall(totalBytes) ? 0 : totalBytes / 2 + 1);
+        }
+
+        private boolean tryChargeWithEviction(long bytes, boolean reservation, long spareBytes) {
             while (true) {
                 Account victim;
                 synchronized (EvictingBudget.this) {
                     if (closed) {
                         return false;
                     }
-                    long limitBytes = computeLimitBytes(chargedBytes + bytes);
+                    long limitBytes = computeLimitBytes(chargedBytes + bytes) - spareBytes;
                     boolean blocked = awaitsEvictedBytes(bytes, limitBytes);
                     if (bytes == 0 || (!blocked && tryAcquire(bytes, limitBytes))) {
                         if (reservation && waiting) {
@@ -242,6 +251,11 @@ public final class EvictingBudget {
                 }
                 victim.evict();
             }
+        }
+
+        /** Returns the budget's clock, which excludes the delays of the node. */
+        public long getStallClockNanos() {
+            return nanoClock.getAsLong();
         }
 
         /** States whether the node has suspended the account's transfer, which then counts like one in {@link #tryReserve}. */
@@ -274,17 +288,17 @@ public final class EvictingBudget {
         }
 
         /**
-         * Charges {@code bytes} that the client holds indefinitely. They evict nothing, since its victim would do the same on its return.
-         * Those of a new subscription leave half of another reserve to the growth of the existing ones.
+         * Charges {@code bytes} that evict nothing, and leave the reserve free. With {@code leavesHeadroom}, they also leave half as much
+         * again, so that what has been admitted can still grow.
          */
-        public boolean tryChargeResident(long bytes, boolean isNew) {
+        public boolean tryChargeWithoutEviction(long bytes, boolean leavesHeadroom) {
             long reserveBytes = memory.getCapacityBytes() / RESERVE_DIVISOR;
             synchronized (EvictingBudget.this) {
                 if (closed) {
                     return false;
                 }
-                boolean charged =
-                        tryAcquire(bytes, memory.getCapacityBytes() - reserveBytes - (isNew ? reserveBytes / 2 : 0));
+                boolean charged = tryAcquire(
+                        bytes, memory.getCapacityBytes() - reserveBytes - (leavesHeadroom ? reserveBytes / 2 : 0));
                 refusalCount.add(charged ? 0 : 1);
                 return charged;
             }

@@ -4,7 +4,6 @@ import static io.epochstore.server.listener.FakeFrameSocket.encodeHeader;
 import static io.epochstore.server.listener.FakeFrameSocket.encodeOpening;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.protocol.frame.FrameFormat;
 import io.epochstore.protocol.frame.FrameType;
@@ -155,20 +154,18 @@ final class FrameConnectionTest {
 
     @Test
     void fewSlowUploadsDelayNoRequestOnAFastLink() {
-        assertThat(measureDelaySecondsBehindSlowUploads(4)).isLessThanOrEqualTo(1);
+        assertThat(measureDelaySecondsBehindSlowUploads(4, (16 << 20) - 1)).isLessThanOrEqualTo(1);
     }
 
-    @Test
-    void slowUploadsThatFillTheBudgetDelayNoRequestBeyondTheBoundOfACall() {
-        int delaySeconds = measureDelaySecondsBehindSlowUploads(14);
-
-        KnownBug.expectFailure(
-                "bug-slow-uploads-delay-large-appends",
-                () -> assertThat(delaySeconds).isLessThanOrEqualTo(30));
+    @ParameterizedTest
+    @CsvSource({"10, 1048576", "14, 1048576", "10, 16777215", "14, 16777215"})
+    void slowUploadsThatFillTheBudgetDelayNoRequestOnAFastLink(int uploadCount, int fastRequestBytes) {
+        assertThat(measureDelaySecondsBehindSlowUploads(uploadCount, fastRequestBytes))
+                .isLessThanOrEqualTo(1);
     }
 
-    /** Returns how long a request of 16 MiB waits behind {@code uploadCount} others that each arrive at 256 KiB a second. */
-    private int measureDelaySecondsBehindSlowUploads(int uploadCount) {
+    /** Returns how long a request waits behind {@code uploadCount} of 16 MiB that each arrive at 256 KiB a second. */
+    private int measureDelaySecondsBehindSlowUploads(int uploadCount, int fastRequestBytes) {
         int slowBytesPerSecond = 256 << 10;
         ByteBuf slowRequest = encodeRequest(16 << 20);
         Map<FakeFrameSocket, ByteBuf> uploads = new LinkedHashMap<>();
@@ -178,7 +175,6 @@ final class FrameConnectionTest {
             socket.receive(unsent.readSlice(slowBytesPerSecond));
             uploads.put(socket, unsent);
         }
-        int fastRequestBytes = (16 << 20) - 1;
         ByteBuf fastRequest = encodeRequest(fastRequestBytes);
         FakeFrameSocket fastSocket = openCall();
 

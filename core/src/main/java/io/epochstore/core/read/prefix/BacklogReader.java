@@ -57,7 +57,11 @@ final class BacklogReader {
     /** A read fails if it waits for one object this long both before and after the store has answered another request. */
     private static final int UNANSWERED_TICKS = 30;
 
+    /** Some stores answer 404 for existing keys around a restart. */
+    private static final Duration UNCONFIRMED_ABSENCE_TIMEOUT = Duration.ofSeconds(15);
+
     private final PrefixRegistry registry;
+    private final long startNanos;
     private final EpochContext context;
     private final MemoryBudget permits;
     private final String tenant;
@@ -87,6 +91,7 @@ final class BacklogReader {
         final long endOffset;
         final SegmentReader reader;
         final CompletableFuture<Void> permit;
+        final long startNanos = context.environment().clock().nanoTime();
         CompletableFuture<?> step = CompletableFuture.allOf();
         int waitTicks;
         boolean isSlow;
@@ -141,6 +146,7 @@ final class BacklogReader {
         this.state = state;
         this.onProgress = onProgress;
         context = registry.context;
+        startNanos = context.environment().clock().nanoTime();
         permits = registry.readers.getCatchUpPermits();
         cursors = state.cursors;
         stallTimer = new OneShotTimer(context.executor(), () -> {
@@ -268,22 +274,35 @@ final class BacklogReader {
 
     private void handleFailure(Read read, Throwable cause) {
         if (cause instanceof SuspectObjects.DeferredException deferral) {
-            failRead(read, deferral.failure, /* isPersistent= */ true);
+            SuspectObjects.Failure probed = deferral.failure;
+            // The object may have become readable between an earlier probe and this consumer's arrival.
+            boolean isCurrent = probed != null && probed.startNanos() - startNanos >= 0;
+            failRead(read, isCurrent ? requireNonNull(probed).error() : null, /* isPersistent= */ true);
             return;
         }
-        ContainerException failure = context.translateFailure(cause);
+        boolean isPersistent = cause instanceof CorruptObjectException damage && recordDamage(read, damage);
+        failRead(read, context.translateFailure(cause), isPersistent);
+    }
+
+    /** Returns whether the consumer must learn of {@code damage} even if it is retryable. */
+    private boolean recordDamage(Read read, CorruptObjectException damage) {
         ChunkKey object = read.reader.getAwaitedObject();
-        if (cause instanceof CorruptObjectException damage
-                && object != null
-                && object.format().equals(damage.getKey())) {
-            if (damage.isMissing() || damage.isRefused()) {
-                registry.suspects.recordFailure(object, read.segmentId, failure.getCode());
-            } else {
-                // A wrong checksum affects only its block.
-                read.endProbe(/* isLoaded= */ true);
-            }
+        if (object == null || !object.format().equals(damage.getKey())) {
+            return damage.isRefused();
         }
-        failRead(read, failure, cause instanceof CorruptObjectException);
+        if (!damage.isMissing() && !damage.isRefused()) {
+            // A wrong checksum affects only its block.
+            read.endProbe(/* isLoaded= */ true);
+            return true;
+        }
+        // The cause lacks the range of this read's segment.
+        ContainerException error = context.translateFailure(
+                damage.getCause() instanceof CorruptObjectException ofObject ? ofObject : damage);
+        return registry.suspects.recordFailure(
+                object,
+                read.segmentId,
+                new SuspectObjects.Failure(error, read.startNanos),
+                damage.isMissing() && damage.isRetryable() ? UNCONFIRMED_ABSENCE_TIMEOUT : Duration.ZERO);
     }
 
     /** Without a {@code failure}, the read is only repeated later. */
@@ -333,10 +352,12 @@ final class BacklogReader {
     /** An outage of the whole store is no failure of a segment. */
     private void failOrProbeStore(Read read, ChunkKey object) {
         if (read.isStoreAnswering) {
-            registry.suspects.recordFailure(object, read.segmentId, ErrorCode.UNAVAILABLE);
-            String message = "object %s has the next bytes, and the store answers other requests but not its GETs"
-                    .formatted(object.format());
-            failRead(read, new ContainerException(ErrorCode.UNAVAILABLE, message), /* isPersistent= */ true);
+            var error = new ContainerException(
+                    ErrorCode.UNAVAILABLE,
+                    "object %s is unavailable: its GETs get no answer while the store answers others"
+                            .formatted(object.format()));
+            var failure = new SuspectObjects.Failure(error, read.startNanos);
+            failRead(read, error, registry.suspects.recordFailure(object, read.segmentId, failure, Duration.ZERO));
             return;
         }
         CompletableFuture<?> step = read.step;

@@ -59,7 +59,7 @@ final class SegmentCursors {
     }
 
     long estimateHeapBytes() {
-        return ids == NO_LONGS ? 0 : ARRAY_COUNT * ARRAY_HEADER_BYTES + (long) ids.length * CURSOR_BYTES + nameBytes;
+        return ids.length == 0 ? 0 : ARRAY_COUNT * ARRAY_HEADER_BYTES + (long) ids.length * CURSOR_BYTES + nameBytes;
     }
 
     /** Returns the index of {@code segmentId}, or a negative value. */

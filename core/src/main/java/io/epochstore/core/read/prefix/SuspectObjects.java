@@ -1,7 +1,7 @@
 package io.epochstore.core.read.prefix;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstore.core.api.ContainerException;
-import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.format.layout.ChunkKey;
 import io.epochstore.runtime.Clock;
 import java.time.Duration;
@@ -16,35 +16,46 @@ import org.jspecify.annotations.Nullable;
 final class SuspectObjects {
     private static final long PROBE_INTERVAL_NANOS = BacklogReader.RETRY_DELAY.toNanos();
 
-    /** An older failure says nothing about the object's present state. */
-    private static final long FAILURE_LIFETIME_NANOS = Duration.ofSeconds(30).toNanos();
+    /** An object that no read has needed for this long is forgotten. */
+    private static final long RETENTION_NANOS = Duration.ofSeconds(30).toNanos();
 
     private final Clock clock;
     private final Map<ChunkKey, Suspect> suspects = new ConcurrentHashMap<>();
+
+    /** The error of a read that had started at {@code startNanos}. */
+    record Failure(ContainerException error, long startNanos) {}
 
     /** Fails a read that was not attempted. */
     static final class DeferredException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
-        /** The error of the object's last probe, or null if none has failed yet. */
-        final @Nullable ContainerException failure;
+        /** That of the object's last probe, if there is one to report. */
+        final transient @Nullable Failure failure;
 
-        private DeferredException(@Nullable ContainerException failure) {
+        private DeferredException(@Nullable Failure failure) {
             super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
             this.failure = failure;
         }
     }
 
     private static final class Suspect {
+        final long detectionNanos;
+
         /** The read that is waiting for the object. */
         @Nullable
         Object probe;
 
         @Nullable
-        ContainerException failure;
+        Failure failure;
 
         long failureNanos;
+
+        /** 0 until a read has failed. */
         long failedSegmentId;
+
+        Suspect(long detectionNanos) {
+            this.detectionNanos = detectionNanos;
+        }
     }
 
     SuspectObjects(Clock clock) {
@@ -58,14 +69,13 @@ final class SuspectObjects {
     /** Returns true if {@code read} is the probe of {@code object}, and false if that needs none. Otherwise throws {@link DeferredException}. */
     synchronized boolean admitRead(ChunkKey object, long segmentId, Object read) {
         Suspect suspect = suspects.get(object);
-        if (suspect == null) {
+        if (suspect == null || tryForget(object, suspect)) {
             return false;
         }
-        long ageNanos = clock.nanoTime() - suspect.failureNanos;
         // The store may fail only a part of the object, so its segments take turns.
-        if (suspect.probe == null && ageNanos >= (segmentId > suspect.failedSegmentId ? 1 : 3) * PROBE_INTERVAL_NANOS) {
+        long intervalNanos = (segmentId > suspect.failedSegmentId ? 1 : 3) * PROBE_INTERVAL_NANOS;
+        if (suspect.probe == null && clock.nanoTime() - suspect.failureNanos >= intervalNanos) {
             suspect.probe = read;
-            suspect.failure = ageNanos < FAILURE_LIFETIME_NANOS ? suspect.failure : null;
         }
         if (read.equals(suspect.probe)) {
             return true;
@@ -75,7 +85,7 @@ final class SuspectObjects {
 
     /** Makes the slow {@code read} the probe of {@code object}, or returns false if that is already suspect. */
     synchronized boolean tryAddProbe(ChunkKey object, Object read) {
-        var suspect = new Suspect();
+        var suspect = new Suspect(clock.nanoTime());
         suspect.probe = read;
         return suspects.putIfAbsent(object, suspect) == null;
     }
@@ -85,22 +95,31 @@ final class SuspectObjects {
         Suspect suspect = suspects.get(object);
         if (suspect != null && read.equals(suspect.probe)) {
             suspect.probe = null;
-            if (isLoaded || suspect.failure == null) {
+            if (isLoaded || suspect.failedSegmentId == 0) {
                 suspects.remove(object);
             }
         }
     }
 
-    /** Records that the store has not served {@code object} to a read of {@code segmentId}. */
-    synchronized void recordFailure(ChunkKey object, long segmentId, ErrorCode code) {
+    /**
+     * Records that the store has not served {@code object} to a read of {@code segmentId}. Returns whether consumers must learn of
+     * it, which they do once the object has been suspect for {@code minDuration}.
+     */
+    synchronized boolean recordFailure(ChunkKey object, long segmentId, Failure failure, Duration minDuration) {
         long nowNanos = clock.nanoTime();
-        suspects.values()
-                .removeIf(suspect -> suspect.probe == null && nowNanos - suspect.failureNanos > FAILURE_LIFETIME_NANOS);
-        Suspect suspect = suspects.computeIfAbsent(object, _ -> new Suspect());
-        // The read's own message names its segment, which the other subscribers may not know.
-        suspect.failure = new ContainerException(
-                code, "object %s has the next bytes, and its reads fail".formatted(object.format()));
+        suspects.forEach(this::tryForget);
+        Suspect suspect = suspects.computeIfAbsent(object, _ -> new Suspect(nowNanos));
+        boolean isPersistent = nowNanos - suspect.detectionNanos >= minDuration.toNanos();
+        suspect.failure = isPersistent ? failure : null;
         suspect.failureNanos = nowNanos;
         suspect.failedSegmentId = segmentId;
+        return isPersistent;
+    }
+
+    @CanIgnoreReturnValue
+    private boolean tryForget(ChunkKey object, Suspect suspect) {
+        return suspect.probe == null
+                && clock.nanoTime() - suspect.failureNanos > RETENTION_NANOS
+                && suspects.remove(object, suspect);
     }
 }

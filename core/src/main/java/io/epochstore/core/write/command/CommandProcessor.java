@@ -124,7 +124,9 @@ public final class CommandProcessor {
         for (long serial = nextSerial - queue.size();
                 serial < endSerial && log.hasRoom() && !isLoadingRules && !isComparingResends;
                 serial++) {
-            if (queue.element() instanceof AppendCommand append && append.mayHaveDuplicates() && tryStartComparison(endSerial - serial)) {
+            if (queue.element() instanceof AppendCommand append
+                    && append.mayHaveDuplicates()
+                    && tryStartComparison(endSerial - serial)) {
                 break;
             }
             if (!rows.rules.tryPrepareCommand(serial)) {

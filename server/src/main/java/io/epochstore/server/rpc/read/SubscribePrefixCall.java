@@ -113,7 +113,7 @@ final class SubscribePrefixCall implements StreamObserver<PrefixRequest> {
     }
 
     boolean tryGrowState(long bytes) {
-        return stateAccount.tryChargeResident(bytes, /* isNew= */ false);
+        return stateAccount.tryChargeWithoutEviction(bytes, /* leavesHeadroom= */ false);
     }
 
     void releaseState(long bytes) {
@@ -204,7 +204,7 @@ final class SubscribePrefixCall implements StreamObserver<PrefixRequest> {
     }
 
     private void chargeStart(long bytes) {
-        if (bytes > 0 && !stateAccount.tryChargeResident(bytes, /* isNew= */ true)) {
+        if (bytes > 0 && !stateAccount.tryChargeWithoutEviction(bytes, /* leavesHeadroom= */ true)) {
             throw new RequestException(ErrorReason.OVERLOADED, memory.describeRefusal());
         }
     }

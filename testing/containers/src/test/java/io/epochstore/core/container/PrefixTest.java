@@ -293,7 +293,7 @@ class PrefixTest {
 
     /** The pack has the first bytes of more segments than a subscription reads at once, and they precede the intact one. */
     @ParameterizedTest
-    @CsvSource({"FAILING, UNAVAILABLE, 2", "HANGING, UNAVAILABLE, 4", "ABSENT, UNAVAILABLE, 1"})
+    @CsvSource({"FAILING, UNAVAILABLE, 2", "HANGING, UNAVAILABLE, 4", "ABSENT, UNAVAILABLE, 2"})
     void unreadablePackBlocksOnlyItsSegments(String fault, ErrorCode expectedCode, int reportRoundCount) {
         int segmentCount = 600;
         runScenario(ContainerConfig.DEFAULT, 1, cluster -> {
@@ -332,6 +332,23 @@ class PrefixTest {
             release.complete(null);
             consumer.receive();
             assertThat(writers).allMatch(writer -> consumer.offsets.get(writer.segmentId()) == 4000);
+        });
+    }
+
+    @Test
+    void briefAbsenceOfAPackIsNoErrorOfASegment() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            createWithText(cluster, container, "t/1", "first");
+            cluster.await(container.checkpointNow());
+            long endMillis = cluster.environment.clock().currentTimeMillis() + 10_000;
+            cluster.injectFault(
+                    request -> request.key().contains("/pack/")
+                            && cluster.environment.clock().currentTimeMillis() < endMillis,
+                    new StoreFault.ReportAbsent());
+
+            assertThat(new Consumer(cluster, "t/").connect(container).receive())
+                    .containsExactly("t/1: from 0", "t/1: 0 first");
         });
     }
 

@@ -74,7 +74,8 @@ class WriterLifetimeTest {
                 container = cluster.openContainer("b");
             }
 
-            var together = container.append(List.of(writer.newAppend(1, "other"), writer.newAppend(2, "two")), () -> {});
+            var together =
+                    container.append(List.of(writer.newAppend(1, "other"), writer.newAppend(2, "two")), () -> {});
             var pipelined = cluster.startAppend(container, writer.newAppend(2, "two"));
 
             assertThat(cluster.await(together))
@@ -84,8 +85,8 @@ class WriterLifetimeTest {
             cluster.assertFailure(ErrorCode.SEQUENCE_GAP, cluster.startAppend(container, writer.newAppend(2, "late")));
             assertThat(cluster.readAll(container, writer)).isEqualTo("one");
 
-            assertThat(cluster.await(
-                            container.append(List.of(writer.newAppend(1, "one"), writer.newAppend(2, "two")), () -> {})))
+            assertThat(cluster.await(container.append(
+                            List.of(writer.newAppend(1, "one"), writer.newAppend(2, "two")), () -> {})))
                     .containsExactly(new Outcome.Success<>(0L), new Outcome.Success<>(3L));
         });
     }
@@ -96,7 +97,8 @@ class WriterLifetimeTest {
             Container container = cluster.openContainer("a");
             Writer writer = cluster.createSegment(container, "truck");
             cluster.append(container, writer.newAppend(1, "one"));
-            cluster.assertFailure(ErrorCode.RESEND_MISMATCH, cluster.startAppend(container, writer.newAppend(1, "other")));
+            cluster.assertFailure(
+                    ErrorCode.RESEND_MISMATCH, cluster.startAppend(container, writer.newAppend(1, "other")));
 
             Writer reopened = cluster.openWriter(container, writer.segmentId(), writer.writerId());
 
