@@ -109,7 +109,8 @@ final class SurvivingRows {
                 }
             }
         }
-        AttributeRows.writeRows(Lists.transform(replayed, StoredLogHeader::header), () -> output);
+        AttributeRows.writeRows(
+                Lists.transform(replayed, StoredLogHeader::header), output.getAttributes(), output.getChanges()::put);
         finishRules();
         tailLossCause.ifPresent(this::addLostOperations);
         tailLost = tailLossCause.isPresent();

@@ -3,6 +3,7 @@ package io.epochstore.core.api;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * One instance of a container on this node. Thread-safe and non-blocking. An instance opens at most once.
@@ -112,4 +113,7 @@ public interface Container extends SegmentStore {
 
     /** Returns a view whose reads count toward the fair share of {@code tenant}. See {@link MemoryBudget}. */
     Container withTenant(String tenant);
+
+    /** Returns a view whose long scans fail with {@code OVERLOADED} once {@code isCancelled} holds, so that they delay no others. */
+    Container withCancellation(BooleanSupplier isCancelled);
 }

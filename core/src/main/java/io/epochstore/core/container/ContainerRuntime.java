@@ -35,6 +35,7 @@ import io.epochstore.core.witness.ContainerWitness;
 import io.epochstore.core.witness.Witness;
 import io.epochstore.core.write.checkpoint.CheckpointSlots;
 import io.epochstore.core.write.checkpoint.DirectChunkPolicy;
+import io.epochstore.core.write.checkpoint.TableWriteBudget;
 import io.epochstore.core.write.command.RowCacheBudget;
 import io.epochstore.core.write.commit.CommitSchedule;
 import io.epochstore.objectstore.BucketRouter;
@@ -132,7 +133,7 @@ public final class ContainerRuntime implements ContainerFactory {
                         memory.compactionBytes()),
                 new BlockCache(memory.blockCacheBytes()),
                 new RowCacheBudget(memory.rowCacheBytes()),
-                MemoryBudget.createStandalone(memory.tableWriteBytes()),
+                new TableWriteBudget(memory.tableWriteBytes()),
                 MemoryBudget.createStandalone(memory.getCheckpointBytes()),
                 new TakeoverBudget(memory.takeoverBytes()),
                 schedulers,

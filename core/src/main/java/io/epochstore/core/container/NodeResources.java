@@ -17,6 +17,7 @@ import io.epochstore.core.recovery.TakeoverBudget;
 import io.epochstore.core.witness.Witness;
 import io.epochstore.core.write.checkpoint.CheckpointSlots;
 import io.epochstore.core.write.checkpoint.DirectChunkPolicy;
+import io.epochstore.core.write.checkpoint.TableWriteBudget;
 import io.epochstore.core.write.command.RowCacheBudget;
 import io.epochstore.core.write.commit.CommitSchedule;
 import io.epochstore.objectstore.ObjectStore;
@@ -49,7 +50,7 @@ record NodeResources(
         SegmentChunkEncoder chunkEncoder,
         BlockCache blockCache,
         RowCacheBudget rowCacheBudget,
-        MemoryBudget tableWriteBudget,
+        TableWriteBudget tableWriteBudget,
         MemoryBudget checkpointBudget,
         TakeoverBudget takeoverBudget,
         StoreSchedulers schedulers,

@@ -35,6 +35,7 @@ import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.format.metadata.ImportState;
 import io.epochstore.core.format.metadata.Lineage;
+import io.epochstore.core.format.table.LongScanQueue;
 import io.epochstore.core.read.query.SegmentQueries;
 import io.epochstore.core.read.tail.TailSubscriber;
 import io.epochstore.core.write.command.AppendCommand;
@@ -55,30 +56,40 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Translates each call of the API into a command, a query or a lifecycle transition. */
-record SegmentContainer(ContainerLifecycle lifecycle, Duration gracePeriod, NameScope scope, String tenant)
+record SegmentContainer(
+        ContainerLifecycle lifecycle, Duration gracePeriod, NameScope scope, String tenant, BooleanSupplier isCancelled)
         implements Container {
+
+    private static final BooleanSupplier NEVER_CANCELLED = () -> false;
 
     SegmentContainer(NodeResources node, int containerId, long loadBytesPerSecond) {
         this(
                 new ContainerLifecycle(node, containerId, loadBytesPerSecond),
                 node.config().gc().gracePeriod(),
                 NameScope.ALL,
-                "local");
+                "local",
+                NEVER_CANCELLED);
     }
 
     @Override
     public Container withScope(NameScope newScope) {
-        return new SegmentContainer(lifecycle, gracePeriod, newScope, tenant);
+        return new SegmentContainer(lifecycle, gracePeriod, newScope, tenant, isCancelled);
     }
 
     @Override
     public Container withTenant(String newTenant) {
-        return new SegmentContainer(lifecycle, gracePeriod, scope, newTenant);
+        return new SegmentContainer(lifecycle, gracePeriod, scope, newTenant, isCancelled);
+    }
+
+    @Override
+    public Container withCancellation(BooleanSupplier newIsCancelled) {
+        return new SegmentContainer(lifecycle, gracePeriod, scope, tenant, newIsCancelled);
     }
 
     @Override
@@ -492,7 +503,8 @@ record SegmentContainer(ContainerLifecycle lifecycle, Duration gracePeriod, Name
 
     <T> CompletableFuture<T> submitQuery(Function<SegmentQueries, T> query) {
         var tag = new RequestTag(RequestClass.QUERY, tenant);
-        return submitAcrossRenewals(owner -> owner.startQuery(queries -> tag.call(() -> query.apply(queries))));
+        return submitAcrossRenewals(owner -> owner.startQuery(
+                queries -> tag.call(() -> LongScanQueue.runCancellable(isCancelled, () -> query.apply(queries)))));
     }
 
     private CompletableFuture<Void> submitMaintenance(Consumer<BackgroundWork> action) {

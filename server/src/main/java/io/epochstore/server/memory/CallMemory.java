@@ -118,6 +118,10 @@ public final class CallMemory {
         clientBacklogged = backlogged;
     }
 
+    public synchronized boolean isClosed() {
+        return closed;
+    }
+
     /** Releases the call's state. Idempotent. */
     public synchronized void close() {
         closed = true;

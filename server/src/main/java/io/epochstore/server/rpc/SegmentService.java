@@ -241,8 +241,9 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                 container -> QueryLimiter.startQuery(
                         call.getMemory(),
                         1,
-                        () -> container.findEventTimeRange(
-                                request.getSegmentId(), request.getSinceMillis(), request.getUntilMillis())),
+                        () -> bindToCall(container, call)
+                                .findEventTimeRange(
+                                        request.getSegmentId(), request.getSinceMillis(), request.getUntilMillis())),
                 range -> FindEventTimeRangeResponse.newBuilder()
                         .setStartOffset(range.startOffset())
                         .setEndOffset(range.endOffset())
@@ -273,16 +274,22 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                 container -> QueryLimiter.startAttributeScan(
                         call.getMemory(),
                         request.getLimit(),
-                        () -> container.scanAttributes(
-                                request.getSegmentId(),
-                                AttributeMessages.toRange(request.getInterval()),
-                                request.getLimit())),
+                        () -> bindToCall(container, call)
+                                .scanAttributes(
+                                        request.getSegmentId(),
+                                        AttributeMessages.toRange(request.getInterval()),
+                                        request.getLimit())),
                 scan -> ScanAttributesResponse.newBuilder()
                         .addAllEntries(Lists.transform(scan.attributes(), AttributeMessages::toEntry))
                         .setSegment(toDescription(scan.segment()))
                         .build(),
                 error -> ScanAttributesResponse.newBuilder().setError(error).build(),
                 responses);
+    }
+
+    /** Returns a view whose scans take their turn as the tenant of {@code call}, and end with it. */
+    private static Container bindToCall(Container container, CallContext call) {
+        return container.withTenant(call.getMemory().getTenant()).withCancellation(call.getMemory()::isClosed);
     }
 
     @Override
@@ -365,7 +372,11 @@ public final class SegmentService implements SegmentServiceGrpc.AsyncService, Bi
                     "page_size " + pageSize + " is outside the range 1 to " + ProtocolLimits.MAX_LIST_PAGE_SIZE);
         }
         return QueryLimiter.startListing(
-                call.getMemory(), container, request.getNamePrefix(), request.getStartAfterName(), pageSize);
+                call.getMemory(),
+                bindToCall(container, call),
+                request.getNamePrefix(),
+                request.getStartAfterName(),
+                pageSize);
     }
 
     static RetentionPolicy toPolicy(RetentionLimits limits) {

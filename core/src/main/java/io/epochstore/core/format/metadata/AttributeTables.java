@@ -1,8 +1,11 @@
 package io.epochstore.core.format.metadata;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ComparisonChain;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
+import com.google.common.collect.Streams;
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeRange;
@@ -17,7 +20,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the attribute rows of one version of the tables. Methods block, as those of {@link MetadataView} do.
@@ -25,6 +30,9 @@ import java.util.stream.Stream;
  * <p>Indexes are stored in descending order, so that a floor lookup is a forward seek.
  */
 public sealed class AttributeTables {
+    /** A larger range deletion reads ahead by itself. */
+    private static final int PREFETCHED_DELETION_BLOCKS = 16;
+
     final RowCodec codec;
     final TableView rows;
 
@@ -42,18 +50,26 @@ public sealed class AttributeTables {
                     new Key(segmentId, new AttributeKey(range.namespace(), range.firstIndex())));
         }
 
+        public static int compare(long segmentId, AttributeKey key, long otherSegmentId, AttributeKey otherKey) {
+            return ComparisonChain.start()
+                    .compare(segmentId, otherSegmentId)
+                    .compare(Long.compareUnsigned(key.namespace(), otherKey.namespace()), 0)
+                    .compare(otherKey.index(), key.index())
+                    .result();
+        }
+
         @Override
         public int compareTo(Key other) {
-            return ComparisonChain.start()
-                    .compare(segmentId, other.segmentId)
-                    .compare(Long.compareUnsigned(attributeKey.namespace(), other.attributeKey.namespace()), 0)
-                    .compare(other.attributeKey.index(), attributeKey.index())
-                    .result();
+            return compare(segmentId, attributeKey, other.segmentId, other.attributeKey);
         }
     }
 
     /** A range of attribute keys within its container. */
-    public record KeyRange(long segmentId, AttributeRange range) {}
+    public record KeyRange(long segmentId, AttributeRange range) {
+        private boolean hasOneKey() {
+            return range.firstIndex() == range.lastIndex();
+        }
+    }
 
     /** Looks up {@code keys} in parallel, and passes each attribute that exists, expired or not, to {@code action}. */
     public void forEachAttribute(SortedSet<Key> keys, BiConsumer<Key, Attribute> action) {
@@ -70,6 +86,44 @@ public sealed class AttributeTables {
         return scanRows(segmentId, range).map(row -> decodeAttribute(codec, row));
     }
 
+    /**
+     * Scans the attributes of {@code range} that have not expired at {@code startOffset}, by descending index. {@code onLongGap}
+     * receives each part of it that has none, but many expired or deleted rows.
+     */
+    public Stream<Attribute> scanUnexpired(
+            long segmentId, AttributeRange range, long startOffset, Consumer<AttributeRange> onLongGap) {
+        TableView.ScanRange scanRange = toScanRange(segmentId, range);
+        Iterator<Row> remaining =
+                rows.scanWithTombstones(scanRange.firstKey(), scanRange.end()).iterator();
+        return Streams.stream(new AbstractIterator<Attribute>() {
+            private long gapLastIndex = range.lastIndex();
+
+            @Override
+            protected @Nullable Attribute computeNext() {
+                long gapBytes = 0;
+                while (remaining.hasNext()) {
+                    Row row = remaining.next();
+                    Attribute attribute = row.isTombstone() ? null : decodeAttribute(codec, row);
+                    if (attribute != null && !attribute.isExpired(startOffset)) {
+                        reportGap(gapBytes, attribute.key().index() + 1);
+                        gapLastIndex = attribute.key().index() - 1;
+                        return attribute;
+                    }
+                    gapBytes += row.getSizeBytes();
+                }
+                reportGap(gapBytes, range.firstIndex());
+                return endOfData();
+            }
+
+            /** An index can only have overflowed if the gap has no row. */
+            private void reportGap(long gapBytes, long gapFirstIndex) {
+                if (gapBytes >= TableView.UNCHARGED_SCAN_BYTES) {
+                    onLongGap.accept(new AttributeRange(range.namespace(), gapFirstIndex, gapLastIndex));
+                }
+            }
+        });
+    }
+
     /** Scans all namespaces of a segment, expired attributes included. */
     public Stream<Attribute> scanSegment(long segmentId) {
         return rows.scan(Table.ATTRIBUTES.encodeKey(segmentId), Table.ATTRIBUTES.getEnd(segmentId))
@@ -83,7 +137,39 @@ public sealed class AttributeTables {
                 .filter(attribute -> !attribute.key().equals(afterKey));
     }
 
-    final Stream<Row> scanRows(long segmentId, AttributeRange range) {
+    /** Returns the tombstones that delete the disjoint {@code ranges}. Both are in key order. A range of one key needs no read. */
+    public Iterator<Row> iterateTombstones(Iterator<KeyRange> ranges) {
+        Iterator<KeyRange> prefetched = rows.prefetchScans(
+                ranges,
+                keys -> keys.hasOneKey() ? Optional.empty() : Optional.of(toScanRange(keys.segmentId(), keys.range())),
+                PREFETCHED_DELETION_BLOCKS);
+        return Iterators.transform(
+                Iterators.concat(Iterators.transform(prefetched, this::iterateDeletedKeys)), key -> new Row(key, null));
+    }
+
+    private Iterator<byte[]> iterateDeletedKeys(KeyRange keys) {
+        return keys.hasOneKey()
+                ? Iterators.singletonIterator(
+                        toScanRange(keys.segmentId(), keys.range()).firstKey())
+                : Iterators.transform(scanRows(keys.segmentId(), keys.range()).iterator(), Row::getKey);
+    }
+
+    public static Row encodeAttribute(long segmentId, Attribute attribute) {
+        return new Row(
+                encodeKey(new Key(segmentId, attribute.key())),
+                AttributeCodec.writeValue(attribute, new BinaryWriter()).toByteArray());
+    }
+
+    /** Returns the row of {@code attribute} in the index of those that expire. */
+    public static Row encodeExpiry(long segmentId, Attribute attribute) {
+        AttributeKey key = attribute.key();
+        return new Row(
+                Table.ATTRIBUTE_EXPIRIES.encodeKey(
+                        segmentId, attribute.expiryOffset(), key.namespace(), invertOrder(key.index())),
+                new byte[0]);
+    }
+
+    private Stream<Row> scanRows(long segmentId, AttributeRange range) {
         TableView.ScanRange scanRange = toScanRange(segmentId, range);
         return rows.scan(scanRange.firstKey(), scanRange.end());
     }
@@ -126,50 +212,17 @@ public sealed class AttributeTables {
         }
 
         public void putAttribute(long segmentId, Attribute attribute) {
-            AttributeKey key = attribute.key();
-            changes.put(new Row(
-                    encodeKey(new Key(segmentId, key)),
-                    AttributeCodec.writeValue(attribute, new BinaryWriter()).toByteArray()));
+            changes.put(encodeAttribute(segmentId, attribute));
             if (attribute.expiryOffset() != Attribute.NEVER_EXPIRES) {
-                byte[] expiryKey = Table.ATTRIBUTE_EXPIRIES.encodeKey(
-                        segmentId, attribute.expiryOffset(), key.namespace(), invertOrder(key.index()));
-                changes.put(new Row(expiryKey, new byte[0]));
+                changes.put(encodeExpiry(segmentId, attribute));
             }
-        }
-
-        /** Reads in parallel the first blocks that {@link #deleteRange} needs for each of {@code ranges}. */
-        public void prefetchDeletions(List<KeyRange> ranges) {
-            rows.prefetchScans(ranges.stream()
-                    .filter(keys -> keys.range().firstIndex() < keys.range().lastIndex())
-                    .map(keys -> toScanRange(keys.segmentId(), keys.range()))
-                    .toList());
-        }
-
-        /** Deletes up to {@code maxCount} attributes from the top of {@code range}, and returns the part that may hold more. */
-        public Optional<AttributeRange> deleteRange(long segmentId, AttributeRange range, int maxCount) {
-            if (range.firstIndex() == range.lastIndex()) {
-                changes.delete(encodeKey(new Key(segmentId, new AttributeKey(range.namespace(), range.firstIndex()))));
-                return Optional.empty();
-            }
-            int deletedCount = 0;
-            for (Iterator<Row> remaining = scanRows(segmentId, range).iterator(); remaining.hasNext(); ) {
-                Row row = remaining.next();
-                if (deletedCount++ == maxCount) {
-                    return Optional.of(new AttributeRange(
-                            range.namespace(),
-                            range.firstIndex(),
-                            decodeKey(codec, row, 1).index()));
-                }
-                changes.delete(row.getKey());
-            }
-            return Optional.empty();
         }
 
         /**
-         * Processes up to {@code maxCount} expiries from {@code minOffset} to {@code startOffset}, and returns their number.
+         * Processes up to {@code maxCount} expiries from {@code minOffset} to {@code startOffset}, and returns their offsets.
          * An attribute that has been replaced stays.
          */
-        public int deleteExpired(long segmentId, long minOffset, long startOffset, int maxCount) {
+        public List<Long> deleteExpired(long segmentId, long minOffset, long startOffset, int maxCount) {
             List<Row> expiries = rows.scan(
                             Table.ATTRIBUTE_EXPIRIES.encodeKey(segmentId, minOffset),
                             Table.ATTRIBUTE_EXPIRIES.getEnd(segmentId, startOffset))
@@ -180,7 +233,7 @@ public sealed class AttributeTables {
                     found -> found.filter(row -> decodeAttribute(codec, row).isExpired(startOffset))
                             .ifPresent(row -> changes.delete(row.getKey())));
             expiries.forEach(expiry -> changes.delete(expiry.getKey()));
-            return expiries.size();
+            return Lists.transform(expiries, expiry -> codec.decodeKeyField(expiry.getKey(), 1));
         }
 
         /**

@@ -2,6 +2,8 @@ package io.epochstore.core.format.metadata;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.epochstore.core.format.chunk.PackFormat;
 import io.epochstore.core.format.layout.BucketRecord;
@@ -25,7 +27,12 @@ public final class ChunkReferences {
 
     /** Loads the table blocks that {@link #releaseExtents} needs into the cache. Blocks. */
     public static void prefetchPacks(MetadataView rows, List<ExtentRow> extents) {
-        groupByPack(extents).forEach((key, packed) -> groupByPage(rows, key, packed));
+        prefetchPacks(rows, groupByPack(extents));
+    }
+
+    private static void prefetchPacks(MetadataView rows, Map<PackKey, List<ExtentRow>> extentsByPack) {
+        var _ = Iterators.size(
+                rows.prefetchPackPages(Iterables.concat(extentsByPack.values()).iterator()));
     }
 
     /** Drops the references of {@code extents}, whose rows the caller has removed, and marks each chunk that has none left. */
@@ -36,7 +43,9 @@ public final class ChunkReferences {
                 rows.addGarbage(key, PackFormat.computeObjectSize(List.of(extent.getLocation())), timeMillis);
             }
         }
-        groupByPack(extents).forEach((key, packed) -> releasePackedExtents(rows, key, packed, timeMillis));
+        Map<PackKey, List<ExtentRow>> extentsByPack = groupByPack(extents);
+        prefetchPacks(rows, extentsByPack);
+        extentsByPack.forEach((key, packed) -> releasePackedExtents(rows, key, packed, timeMillis));
         extents.stream()
                 .filter(ExtentRow::isInLog)
                 .map(extent -> (LogKey) extent.chunk())
@@ -83,7 +92,7 @@ public final class ChunkReferences {
             }
         }
         checkState(releasedCount == extents.size(), "pack %s does not list all of %s", key, extents);
-        if (emptiedPage != null && !rows.isReferenced(key)) {
+        if (emptiedPage != null && !rows.isReferenced(key, extents.getLast().segmentId())) {
             rows.deletePack(key);
             rows.addGarbage(key, emptiedPage.sizeBytes(), timeMillis);
         }

@@ -30,6 +30,9 @@ public final class InlineExtents {
     private static final Comparator<ExtentRow> SEGMENT_ORDER =
             Comparator.comparingLong(ExtentRow::segmentId).thenComparingLong(ExtentRow::startOffset);
 
+    /** A merge of packs reads less than one block of each, which mostly spans two. */
+    private static final int PREFETCHED_BLOCKS_PER_PACK = 3;
+
     private final RowCodec codec;
     private final TableView rows;
 
@@ -61,7 +64,11 @@ public final class InlineExtents {
 
     /** Scans the inline extents of {@code packs} in an inclusive range of segments, by segment id and offset. */
     public Stream<ExtentRow> scanExtents(List<PackKey> packs, long firstSegmentId, long lastSegmentId) {
-        // Each scan starts its first load at once, so the packs are read in parallel.
+        rows.prefetchFirstScans(
+                packs.stream()
+                        .map(pack -> MetadataView.getPackPageRange(pack, firstSegmentId))
+                        .iterator(),
+                PREFETCHED_BLOCKS_PER_PACK);
         List<Iterator<ExtentRow>> sources = packs.stream()
                 .map(pack -> iteratePack(pack, firstSegmentId, lastSegmentId))
                 .toList();
@@ -145,12 +152,9 @@ public final class InlineExtents {
                 }));
     }
 
-    /** A page's key starts with its last segment id, so the scan starts at the page of {@code firstSegmentId}. */
     private Iterator<Row> scanPages(PackKey pack, long firstSegmentId) {
-        return rows.scan(
-                        Table.PACKS.encodeKey(pack.epoch(), pack.offset(), firstSegmentId),
-                        Table.PACKS.getEnd(pack.epoch(), pack.offset()))
-                .iterator();
+        TableView.ScanRange range = MetadataView.getPackPageRange(pack, firstSegmentId);
+        return rows.scan(range.firstKey(), range.end()).iterator();
     }
 
     private Iterator<ExtentRow> iteratePack(PackKey pack, long firstSegmentId, long lastSegmentId) {

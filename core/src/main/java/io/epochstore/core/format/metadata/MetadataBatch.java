@@ -23,6 +23,7 @@ import java.util.Optional;
 /** Changes to one version of the tables. Its reads see its own writes. Changes of packs and garbage may block. Not thread-safe. */
 public final class MetadataBatch extends MetadataView {
     private final WriteBatch changes;
+    private long lastInlineSegmentId;
 
     MetadataBatch(RowCodec codec, TableView base, WriteBatch changes) {
         super(codec, base.withBatch(changes));
@@ -262,11 +263,7 @@ public final class MetadataBatch extends MetadataView {
     /** Removes {@code key} from the packs with inline extents, if it has none left. */
     public void unlistPackWithoutInlineExtents(PackKey key) {
         List<PackKey> packs = new ArrayList<>(getInlineExtents().listPacks());
-        if (!packs.remove(key)
-                || getInlineExtents()
-                        .scanExtents(List.of(key), 0, Long.MAX_VALUE)
-                        .findFirst()
-                        .isPresent()) {
+        if (!packs.remove(key) || hasInlineExtents(key)) {
             return;
         }
         if (packs.isEmpty()) {
@@ -274,6 +271,19 @@ public final class MetadataBatch extends MetadataView {
         } else {
             changes.put(InlineExtents.encodePackList(packs));
         }
+    }
+
+    /** Merges empty all packs up to the same segment, so the first extent of the previous pack shows where the tombstones end. */
+    private boolean hasInlineExtents(PackKey key) {
+        Optional<ExtentRow> found = findInlineExtent(key, lastInlineSegmentId).or(() -> findInlineExtent(key, 0));
+        found.ifPresent(extent -> lastInlineSegmentId = extent.segmentId());
+        return found.isPresent();
+    }
+
+    private Optional<ExtentRow> findInlineExtent(PackKey key, long firstSegmentId) {
+        return getInlineExtents()
+                .scanExtents(List.of(key), firstSegmentId, Long.MAX_VALUE)
+                .findFirst();
     }
 
     private void lowerPackHead(PackKey key) {

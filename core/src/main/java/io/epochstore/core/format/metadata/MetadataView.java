@@ -408,6 +408,31 @@ public sealed class MetadataView permits MetadataBatch {
         return scanPackPages(key).findFirst().isPresent();
     }
 
+    /** Like {@link #isReferenced(PackKey)}, but looks first after {@code segmentId}: merges and marking leave tombstones before it. */
+    boolean isReferenced(PackKey key, long segmentId) {
+        TableView.ScanRange laterPages = getPackPageRange(key, segmentId);
+        return rows.scan(laterPages.firstKey(), laterPages.end())
+                        .findFirst()
+                        .filter(row -> codec.decodePack(row).key().equals(key))
+                        .isPresent()
+                || isReferenced(key);
+    }
+
+    /** Returns the packed {@code extents} in their order, and caches the table blocks of their pages in few round trips. */
+    Iterator<ExtentRow> prefetchPackPages(Iterator<ExtentRow> extents) {
+        return rows.prefetchScans(
+                extents,
+                extent -> Optional.of(getPackPageRange((PackKey) extent.chunk(), extent.segmentId())),
+                /* maxBlocksPerRun= */ 1);
+    }
+
+    /** A page's key starts with its last segment id, so the range starts at the page of {@code segmentId}. */
+    static TableView.ScanRange getPackPageRange(PackKey key, long segmentId) {
+        return new TableView.ScanRange(
+                Table.PACKS.encodeKey(key.epoch(), key.offset(), segmentId),
+                Table.PACKS.getEnd(key.epoch(), key.offset()));
+    }
+
     /** Returns the pack with the live extents of all its pages. */
     public Optional<PackRow> getPack(PackKey key) {
         return joinPackPages(scanPackPages(key)).findFirst();
@@ -419,9 +444,8 @@ public sealed class MetadataView permits MetadataBatch {
 
     /** Returns the page of the pack {@code key} that lists the live extents of {@code segmentId}. */
     public Optional<PackRow> findPackPage(PackKey key, long segmentId) {
-        return rows.scan(
-                        Table.PACKS.encodeKey(key.epoch(), key.offset(), segmentId),
-                        Table.PACKS.getEnd(key.epoch(), key.offset()))
+        TableView.ScanRange range = getPackPageRange(key, segmentId);
+        return rows.scan(range.firstKey(), range.end())
                 .findFirst()
                 .or(() -> rows.get(RowCodec.encodePackKey(key)))
                 .map(codec::decodePack)

@@ -85,6 +85,22 @@ public final class BlockCache {
         }
     }
 
+    /**
+     * Adds all blocks of a new chunk. Attributes can be far more than the cache holds, and most are never read, so they displace no
+     * rows that each checkpoint needs.
+     */
+    void putWrittenBlocks(TableKey chunk, BlockIndex index, List<Block> allBlocks) {
+        for (int number = 0; number < allBlocks.size(); number++) {
+            Block block = allBlocks.get(number);
+            if (UserTextRange.isAttributeKey(block.iterateRows().next().getKey())
+                    && UserTextRange.isAttributeKey(index.getEntry(number).lastKey())) {
+                blocks.putWithLowPriority(new BlockId(chunk, number), block);
+            } else {
+                blocks.put(new BlockId(chunk, number), block);
+            }
+        }
+    }
+
     /** Evicts a container that has left this node. Its next owner merges the chunks, so nothing else would evict them. */
     public void evictContainer(int containerId) {
         indexes.removeIf(chunk -> chunk.containerId() == containerId);

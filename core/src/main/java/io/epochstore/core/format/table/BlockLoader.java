@@ -7,6 +7,7 @@ import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -107,6 +108,28 @@ final class BlockLoader {
         return blockLoads
                 .load(id, () -> readBlocks(chunk, index, firstNumber, maxBlockCount, mode))
                 .thenApply(blocks -> new Window(index, firstNumber, blocks));
+    }
+
+    /** Loads exactly {@code blockCount} blocks from {@code firstNumber}, with at most one GET. */
+    CompletableFuture<List<Block>> loadBlocks(
+            TableChunkDescriptor chunk, BlockIndex index, int firstNumber, int blockCount, CacheMode mode) {
+        List<Block> blocks = new ArrayList<>(blockCount);
+        while (blocks.size() < blockCount) {
+            int number = firstNumber + blocks.size();
+            Block cached = cache.getBlock(new BlockCache.BlockId(chunk.key(), number));
+            if (cached == null) {
+                return scheduler.fork("table-block-load", () -> {
+                    blocks.addAll(readBlocks(chunk, index, number, blockCount - blocks.size(), mode));
+                    return blocks;
+                });
+            }
+            blocks.add(cached);
+        }
+        return CompletableFuture.completedFuture(blocks);
+    }
+
+    boolean isCached(TableChunkDescriptor chunk, int blockNumber) {
+        return cache.getBlock(new BlockCache.BlockId(chunk.key(), blockNumber)) != null;
     }
 
     LongScanQueue getLongScans() {

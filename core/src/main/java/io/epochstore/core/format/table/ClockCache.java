@@ -68,6 +68,15 @@ final class ClockCache<K, V> {
         }
     }
 
+    /** Like {@link #put}, but the value is the next to be evicted, unless it has a hit before. */
+    synchronized void putWithLowPriority(K key, V value) {
+        put(key, value);
+        Entry<V> entry = entries.get(key);
+        if (entry != null) {
+            evictionOrder.putFirst(key, entry);
+        }
+    }
+
     synchronized void remove(K key) {
         Entry<V> entry = entries.remove(key);
         if (entry != null) {

@@ -1,5 +1,7 @@
 package io.epochstore.core.format.table;
 
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Scheduler;
@@ -23,6 +25,8 @@ public final class LongScanQueue {
 
     private static final ScopedValue<Attempt> ATTEMPT = ScopedValue.newInstance();
 
+    private static final ScopedValue<BooleanSupplier> IS_CANCELLED = ScopedValue.newInstance();
+
     private final MemoryBudget containerPermit = MemoryBudget.createStandalone(1);
     private final MemoryBudget readAheadPermits;
     private final Scheduler scheduler;
@@ -42,6 +46,17 @@ public final class LongScanQueue {
         } catch (QueueBusyException busy) {
             return busy.queue.runWithContainerPermit(() ->
                     ScopedValue.where(ATTEMPT, Attempt.WITH_CONTAINER_PERMIT).call(query::get));
+        }
+    }
+
+    /** Returns the result of {@code query}. Once {@code isCancelled} holds, its long scans throw {@code OVERLOADED} before their next GET. */
+    public static <T> T runCancellable(BooleanSupplier isCancelled, Supplier<T> query) {
+        return ScopedValue.where(IS_CANCELLED, isCancelled).call(query::get);
+    }
+
+    private static void throwIfCancelled() {
+        if (IS_CANCELLED.isBound() && IS_CANCELLED.get().getAsBoolean()) {
+            throw new ContainerException(ErrorCode.OVERLOADED, "the call has ended before its scan");
         }
     }
 
@@ -70,6 +85,7 @@ public final class LongScanQueue {
         String tenant = RequestTag.getCurrent().tenant();
         containerPermit.acquireBlocking(tenant, 1, scheduler);
         try {
+            throwIfCancelled();
             return action.get();
         } finally {
             containerPermit.release(tenant, 1);
@@ -80,7 +96,10 @@ public final class LongScanQueue {
         String tenant = RequestTag.getCurrent().tenant();
         CompletableFuture<Void> permit = readAheadPermits.acquire(tenant, 1);
         try {
-            return scan.apply(permit::isDone);
+            return scan.apply(() -> {
+                throwIfCancelled();
+                return permit.isDone();
+            });
         } finally {
             readAheadPermits.release(tenant, permit.cancel(false) ? 0 : 1);
         }

@@ -23,8 +23,11 @@ import java.util.stream.Stream;
  * loses at most one merge, and the successor continues without further state.
  */
 final class MergePolicy {
-    /** The limit on level-0 chunks, as a multiple of {@link TableSettings#level0MergeThreshold}. */
+    /** The limit on level-0 runs, as a multiple of {@link TableSettings#level0MergeThreshold}. */
     private static final int LEVEL0_LIMIT_FACTOR = 8;
+
+    /** The limit on level-0 chunks, as a multiple of that on its runs. */
+    private static final int MAX_CHUNKS_PER_RUN = 4;
 
     /** Leaves room below the limit for the publications during a merge. */
     private static final int MAX_THRESHOLD_FACTOR = 6;
@@ -46,7 +49,9 @@ final class MergePolicy {
     }
 
     boolean isLevel0Full() {
-        return getLevel(0).size() >= LEVEL0_LIMIT_FACTOR * settings.level0MergeThreshold();
+        int maxRunCount = LEVEL0_LIMIT_FACTOR * settings.level0MergeThreshold();
+        return getLevel(0).size() >= MAX_CHUNKS_PER_RUN * maxRunCount
+                || SortedRun.groupChunks(getLevel(0)).size() >= maxRunCount;
     }
 
     /** Returns the possible merges of the levels that exceed their capacity, the most urgent first. */

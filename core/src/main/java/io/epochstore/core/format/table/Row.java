@@ -52,7 +52,7 @@ public final class Row {
         return requireNonNull(value, "a tombstone has no value");
     }
 
-    int getSizeBytes() {
+    public int getSizeBytes() {
         return key.length + (value == null ? 0 : value.length);
     }
 

@@ -7,7 +7,6 @@ import io.epochstore.core.format.table.BlockLoader.Window;
 import io.epochstore.runtime.Futures;
 import io.epochstore.runtime.Scheduler;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * GET is four times as large as the previous one: a short scan reads one block, and a long scan makes few requests.
  */
 final class RunIterator extends AbstractIterator<Row> {
-    /** The read-ahead of all runs of one scan or merge together. */
+    /** The read-ahead of all runs of one scan together. */
     static final int TOTAL_READ_AHEAD_BLOCKS = 256;
 
     static final int DEFAULT_READ_AHEAD_BLOCKS = 4;
@@ -80,11 +79,6 @@ final class RunIterator extends AbstractIterator<Row> {
     /** Makes each further GET read one block while {@code condition} is false. */
     void setReadAheadCondition(BooleanSupplier condition) {
         mayReadAhead = condition;
-    }
-
-    /** Returns the completion of the load that the iterator has started, which does not retain the loaded blocks. */
-    Optional<CompletableFuture<Void>> findPendingLoad() {
-        return Optional.ofNullable(nextChunkLoad).map(load -> load.thenRun(() -> {}));
     }
 
     @Override

@@ -11,9 +11,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * Chunks with disjoint key ranges, in key order: one level-0 chunk, or all chunks of a deeper level.
+ * Chunks with disjoint key ranges, in key order: consecutive level-0 chunks, or all chunks of a deeper level.
  *
  * <p>Consecutive chunks that share a {@link UserTextRange} are one merge unit. If their bounds overlap, one merge has written them, so
  * their write order is their key order. Before format 9, bounds among attributes were exact, and a merge must not widen one into
@@ -44,19 +45,28 @@ record SortedRun(List<TableChunkDescriptor> chunks) {
 
     /** Groups {@code chunks}, which are in publication order, into runs from the newest to the oldest. */
     static List<SortedRun> groupChunks(List<TableChunkDescriptor> chunks) {
-        List<SortedRun> runs = new ArrayList<>();
         SortedMap<Integer, List<TableChunkDescriptor>> deeperLevels = new TreeMap<>();
+        List<List<TableChunkDescriptor>> level0Runs = new ArrayList<>();
         for (TableChunkDescriptor chunk : chunks.reversed()) {
             if (chunk.level() == 0) {
-                runs.add(new SortedRun(List.of(chunk)));
+                // A large publication writes its sorted rows as a sequence of chunks with ascending keys.
+                if (level0Runs.isEmpty()
+                        || Row.compareKeys(
+                                        chunk.lastKey(),
+                                        level0Runs.getLast().getLast().firstKey())
+                                >= 0) {
+                    level0Runs.add(new ArrayList<>());
+                }
+                level0Runs.getLast().add(chunk);
             } else {
                 deeperLevels
                         .computeIfAbsent(chunk.level(), _ -> new ArrayList<>())
                         .add(chunk);
             }
         }
-        deeperLevels.values().forEach(level -> runs.add(new SortedRun(level)));
-        return List.copyOf(runs);
+        return Stream.concat(level0Runs.stream(), deeperLevels.values().stream())
+                .map(SortedRun::new)
+                .toList();
     }
 
     /** Returns the chunks whose key ranges intersect the range from {@code start} to {@code end}. */

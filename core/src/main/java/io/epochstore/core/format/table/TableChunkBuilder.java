@@ -3,7 +3,6 @@ package io.epochstore.core.format.table;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.PeekingIterator;
-import com.google.common.math.IntMath;
 import com.google.common.primitives.Bytes;
 import io.epochstore.core.format.layout.Checksums;
 import io.epochstore.core.format.layout.Envelope;
@@ -36,18 +35,10 @@ public final class TableChunkBuilder {
         block.addRow(firstRow);
     }
 
-    /**
-     * Returns a builder with the next of {@code rows}: at least one, and as many as reach {@code targetSizeBytes}. It takes up to a
-     * quarter more to end between the attributes of two segments, since a split among those of one joins two chunks into a merge unit.
-     */
+    /** Returns a builder with the next of {@code rows}: at least one, and all for which it {@linkplain #hasRoomFor has room}. */
     static TableChunkBuilder fillFrom(PeekingIterator<Row> rows, int blockSizeBytes, int targetSizeBytes) {
         var builder = new TableChunkBuilder(blockSizeBytes, requireNonNull(rows.next()));
-        int maxSizeBytes = IntMath.saturatedAdd(targetSizeBytes, targetSizeBytes / 4);
-        while (!builder.isFull(maxSizeBytes)
-                && rows.hasNext()
-                && (!builder.isFull(targetSizeBytes)
-                        || UserTextRange.isSameAttributeRange(
-                                builder.lastKey, requireNonNull(rows.peek()).getKey()))) {
+        while (rows.hasNext() && builder.hasRoomFor(requireNonNull(rows.peek()), targetSizeBytes)) {
             builder.addRow(requireNonNull(rows.next()));
         }
         return builder;
@@ -60,6 +51,7 @@ public final class TableChunkBuilder {
         byte[] footer = Envelope.encode(clusterId, key, index.encode());
         sections.add(footer);
         byte[] bytes = Bytes.concat(sections.toArray(byte[][]::new));
+        sections.clear();
         return new EncodedChunk(
                 new TableChunkDescriptor(
                         key,
@@ -72,8 +64,14 @@ public final class TableChunkBuilder {
                 bytes);
     }
 
-    public boolean isFull(int targetSizeBytes) {
-        return blockOffset + block.getSizeBytes() >= targetSizeBytes;
+    /**
+     * Returns whether {@code row} belongs in this chunk of {@code targetSizeBytes}. It takes up to a quarter more to end between
+     * the attributes of two segments, since a split among those of one makes the bounds of two chunks overlap.
+     */
+    public boolean hasRoomFor(Row row, int targetSizeBytes) {
+        int excessBytes = blockOffset + block.getSizeBytes() - targetSizeBytes;
+        return excessBytes < 0
+                || (excessBytes < targetSizeBytes / 4 && UserTextRange.isSameAttributeRange(lastKey, row.getKey()));
     }
 
     public void addRow(Row row) {

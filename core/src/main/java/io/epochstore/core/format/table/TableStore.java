@@ -10,7 +10,6 @@ import com.google.common.collect.PeekingIterator;
 import io.epochstore.core.format.layout.ContainerStore;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
-import io.epochstore.core.format.table.BlockLoader.CacheMode;
 import io.epochstore.core.format.table.TableChunkBuilder.EncodedChunk;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
@@ -36,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableStore {
     private static final int MAX_CONCURRENT_UPLOADS = 2;
+
+    /** The read-ahead of all runs of one merge together. */
+    private static final int MERGE_READ_AHEAD_BLOCKS = 192;
 
     private final ContainerStore store;
     private final Scheduler scheduler;
@@ -98,11 +100,11 @@ public final class TableStore {
         return new MergePolicy(settings, chunks).isLevel0Full();
     }
 
-    /** Returns the heap that {@link #merge} needs: its read-ahead, the uploads, and two copies of the chunk being encoded. */
+    /** Returns the heap that {@link #merge} needs: its read-ahead, the uploads, and the chunk being encoded. */
     public long estimateMergeHeapBytes(MergePlan plan) {
         long inputBytes = MergePolicy.sumSizeBytes(plan.inputs());
-        return Math.min(inputBytes, (long) RunIterator.TOTAL_READ_AHEAD_BLOCKS * settings.blockSizeBytes())
-                + Math.min(2 * inputBytes, (MAX_CONCURRENT_UPLOADS + 2L) * settings.chunkSizeBytes());
+        return Math.min(inputBytes, (long) MERGE_READ_AHEAD_BLOCKS * settings.blockSizeBytes())
+                + Math.min(2 * inputBytes, (MAX_CONCURRENT_UPLOADS + 1L) * settings.chunkSizeBytes());
     }
 
     /**
@@ -116,22 +118,9 @@ public final class TableStore {
                 plan.maxOutputCount(),
                 outputKeys.size());
         level1.recordMerge(plan);
-        List<Iterator<Row>> sources = new ArrayList<>();
-        List<SortedRun> runs = SortedRun.groupChunks(plan.inputs());
-        for (SortedRun run : runs) {
-            sources.add(new RunIterator(
-                    loader,
-                    scheduler,
-                    run,
-                    _ -> false,
-                    _ -> true,
-                    CacheMode.NO_FILL,
-                    runs.size(),
-                    RunIterator.DEFAULT_READ_AHEAD_BLOCKS));
-        }
         List<SortedRun> deeperRuns = SortedRun.groupChunks(plan.deeperChunks());
         Iterator<Row> rows = Iterators.filter(
-                new MergingIterator(sources, /* includesTombstones= */ true),
+                new MergingIterator(openRuns(plan.inputs()), /* includesTombstones= */ true),
                 row -> !row.isTombstone() || mayContain(deeperRuns, row.getKey()));
         if (!plan.splitKeys().isEmpty()) {
             return writeParts(Iterators.peekingIterator(rows), plan, new ArrayDeque<>(outputKeys));
@@ -175,6 +164,20 @@ public final class TableStore {
         chunks.forEach(cache::evictChunk);
     }
 
+    /** A merge consumes its runs at rates in proportion to their sizes, and so divides its read-ahead. */
+    private List<Iterator<Row>> openRuns(List<TableChunkDescriptor> chunks) {
+        long totalBytes = MergePolicy.sumSizeBytes(chunks);
+        List<PrefetchingRunIterator> iterators = SortedRun.groupChunks(chunks).stream()
+                .map(run -> new PrefetchingRunIterator(
+                        loader,
+                        scheduler,
+                        run,
+                        Math.toIntExact(MERGE_READ_AHEAD_BLOCKS * MergePolicy.sumSizeBytes(run.chunks()) / totalBytes)))
+                .toList();
+        iterators.forEach(PrefetchingRunIterator::requestWindows);
+        return List.copyOf(iterators);
+    }
+
     private static boolean mayContain(List<SortedRun> runs, byte[] key) {
         return runs.stream()
                 .anyMatch(run -> !run.findOverlappingChunks(key, key).isEmpty());
@@ -187,10 +190,13 @@ public final class TableStore {
         List<CompletableFuture<TableChunkDescriptor>> uploads = new ArrayList<>();
         while (rows.hasNext()) {
             TableKey key = keys.next();
-            EncodedChunk chunk = encodeChunk(rows, keys.hasNext() ? targetSizeBytes : Integer.MAX_VALUE, key, level);
+            TableChunkBuilder builder = TableChunkBuilder.fillFrom(
+                    rows, settings.blockSizeBytes(), keys.hasNext() ? targetSizeBytes : Integer.MAX_VALUE);
             if (uploads.size() >= MAX_CONCURRENT_UPLOADS) {
                 scheduler.await(uploads.get(uploads.size() - MAX_CONCURRENT_UPLOADS));
             }
+            // The copy that this makes takes the memory of the finished upload.
+            EncodedChunk chunk = builder.build(store.clusterId(), key, level);
             uploads.add(scheduler.fork("table-upload", () -> uploadChunk(chunk)));
         }
         return uploads.stream().map(scheduler::await).toList();
@@ -242,7 +248,7 @@ public final class TableStore {
         cache.putIndex(key, index);
         // The top two levels hold the recently changed rows, which are the most likely to be read.
         if (chunk.descriptor().level() <= 1) {
-            cache.putBlocks(key, 0, index.extractBlocks(0, index.getBlockCount(), chunk.bytes()));
+            cache.putWrittenBlocks(key, index, index.extractBlocks(0, index.getBlockCount(), chunk.bytes()));
         }
         return chunk.descriptor();
     }

@@ -2,6 +2,7 @@ package io.epochstore.core.format.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -32,7 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableView {
     /** Less than one block, of which every scan reads one for each run. */
-    private static final int UNCHARGED_SCAN_BYTES = 16 << 10;
+    public static final int UNCHARGED_SCAN_BYTES = 16 << 10;
+
+    private static final int MAX_PREFETCHED_SCANS = LookupPipeline.MAX_PENDING_LOOKUPS;
 
     private final BlockLoader loader;
     private final Scheduler scheduler;
@@ -126,27 +129,51 @@ public final class TableView {
 
     /** Returns the rows from {@code firstKey} to {@code end} as a lazy stream, which needs no closing. */
     public Stream<Row> scan(byte[] firstKey, KeyBound end) {
-        return scanFrom(firstKey, KeyBound.before(firstKey), end);
+        return scanFrom(firstKey, KeyBound.before(firstKey), end, /* includesTombstones= */ false);
+    }
+
+    /** Like {@link #scan(byte[], KeyBound)}, but also returns the tombstones that it crosses. */
+    public Stream<Row> scanWithTombstones(byte[] firstKey, KeyBound end) {
+        return scanFrom(firstKey, KeyBound.before(firstKey), end, /* includesTombstones= */ true);
     }
 
     /** Like {@link #scan(byte[], KeyBound)}, but starts at the later of {@code firstKey} and {@code seekTarget}. */
     public Stream<Row> scan(byte[] firstKey, KeyBound seekTarget, KeyBound end) {
-        return scanFrom(firstKey, key -> Row.compareKeys(key, firstKey) < 0 || seekTarget.isAfter(key), end);
+        return scanFrom(
+                firstKey,
+                key -> Row.compareKeys(key, firstKey) < 0 || seekTarget.isAfter(key),
+                end,
+                /* includesTombstones= */ false);
     }
 
     /** The arguments of a {@linkplain #scan(byte[], KeyBound) scan}. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
     public record ScanRange(byte[] firstKey, KeyBound end) {}
 
-    /** Caches the first block of each of {@code ranges} in each run. The GETs overlap, whereas those of consecutive scans do not. */
-    public void prefetchScans(List<ScanRange> ranges) {
-        // An iterator starts its first load when it is created.
-        ranges.stream()
-                .flatMap(range ->
-                        runs.stream().map(run -> openRun(run, KeyBound.before(range.firstKey()), range.end())))
-                .flatMap(iterator -> iterator.findPendingLoad().stream())
-                .toList()
-                .forEach(scheduler::awaitCompletion);
+    /**
+     * Returns {@code items} in their order. Before it returns one, it caches up to {@code maxBlocksPerRun} blocks from the start of
+     * its range, if it has one, and in the same round trip those of the following items.
+     */
+    public <T> Iterator<T> prefetchScans(
+            Iterator<T> items, Function<T, Optional<ScanRange>> findRange, int maxBlocksPerRun) {
+        return Iterators.concat(new AbstractIterator<Iterator<T>>() {
+            @Override
+            protected @Nullable Iterator<T> computeNext() {
+                var prefetch = new ScanPrefetch(loader, scheduler, runs);
+                List<T> page = new ArrayList<>();
+                while (items.hasNext() && !prefetch.isFull() && page.size() < MAX_PREFETCHED_SCANS) {
+                    page.add(items.next());
+                    findRange.apply(page.getLast()).ifPresent(range -> prefetch.addRange(range, maxBlocksPerRun));
+                }
+                prefetch.loadBlocks();
+                return page.isEmpty() ? endOfData() : page.iterator();
+            }
+        });
+    }
+
+    /** Caches up to {@code maxBlocksPerRun} blocks from the start of each of the first {@code ranges}, as many as one round trip can. */
+    public void prefetchFirstScans(Iterator<ScanRange> ranges, int maxBlocksPerRun) {
+        var _ = prefetchScans(ranges, Optional::of, maxBlocksPerRun).hasNext();
     }
 
     /** Returns a number that changes whenever a row whose key starts with {@code prefix} does. */
@@ -154,13 +181,13 @@ public final class TableView {
         return batch.getChangeCount(prefix);
     }
 
-    private Stream<Row> scanFrom(byte[] firstKey, KeyBound start, KeyBound end) {
+    private Stream<Row> scanFrom(byte[] firstKey, KeyBound start, KeyBound end, boolean includesTombstones) {
         List<Iterator<Row>> sources = new ArrayList<>(runs.size() + 1);
         if (batch.getRowCount() > 0) {
             sources.add(batch.iterate(firstKey, start, end));
         }
         runs.forEach(run -> sources.add(addScanListener(openRun(run, start, end))));
-        return Streams.stream(new MergingIterator(sources, /* includesTombstones= */ false));
+        return Streams.stream(new MergingIterator(sources, includesTombstones));
     }
 
     private RunIterator openRun(SortedRun run, KeyBound start, KeyBound end) {

@@ -46,7 +46,7 @@ public final class UserTextRange {
         return Row.KEY_ORDER.compare(key, LAST_NAME_KEY) <= 0 && Row.KEY_ORDER.compare(key, FIRST_NAME_KEY) >= 0;
     }
 
-    private static boolean isAttributeKey(byte[] key) {
+    static boolean isAttributeKey(byte[] key) {
         return key.length >= SEGMENT_PREFIX_BYTES && (key[0] == ATTRIBUTE_PREFIX || key[0] == ATTRIBUTE_EXPIRY_PREFIX);
     }
 

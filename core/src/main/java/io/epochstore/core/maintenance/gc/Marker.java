@@ -1,17 +1,21 @@
 package io.epochstore.core.maintenance.gc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.metadata.MetadataBatch;
 import io.epochstore.core.format.metadata.MetadataView;
+import io.epochstore.core.maintenance.gc.MarkingBatch.Cursor;
 import io.epochstore.core.maintenance.job.MaintenanceContext;
 import io.epochstore.core.maintenance.job.MaintenanceLoop;
 import io.epochstore.core.write.checkpoint.Urgency;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Cycles through the truncated and deleted segments, and commits one {@link MarkingBatch} at a time. Thread-safe. */
@@ -34,7 +38,7 @@ public final class Marker {
     private volatile JournalState sweepVersion;
 
     /** Confined to the loop. */
-    private long nextSegmentId;
+    private Cursor cursor = Cursor.FIRST;
 
     /** Creates a marker that calls {@code onMarked} when a batch is durable, and {@code onSweepEnded} after the last one. Both may block. */
     public Marker(
@@ -59,7 +63,7 @@ public final class Marker {
     /** Blocks until every truncation and deletion that is in the tables now is marked. */
     public void markAll() {
         loop.runExclusively(() -> {
-            nextSegmentId = 0;
+            cursor = Cursor.FIRST;
             boolean hasMore;
             do {
                 hasMore = markBatch();
@@ -89,32 +93,34 @@ public final class Marker {
 
     private boolean markRows(int maxRows) {
         JournalState journal = context.host().getDurableVersion().journal();
+        Cursor start = cursor;
         List<Long> segmentIds = context.host()
                 .readDurable(version -> version.metadata()
-                        .scanPendingMarks(nextSegmentId)
+                        .scanPendingMarks(start.segmentId())
                         .limit(MAX_BATCH_SEGMENTS)
                         .toList());
         pendingMarks = !segmentIds.isEmpty();
-        if (nextSegmentId == 0) {
+        if (start.segmentId() == 0) {
             sweepVersion = journal;
         }
-        nextSegmentId = 0;
+        cursor = Cursor.FIRST;
         if (segmentIds.isEmpty()) {
             return false;
         }
-        int expectedCount =
-                context.host().readDurable(version -> prefetchByDryRun(version.metadata(), segmentIds, maxRows));
+        boolean expectsRemainder = context.host()
+                .readDurable(version -> prefetchByDryRun(version.metadata(), segmentIds, start, maxRows))
+                .isPresent();
         boolean fullPage = segmentIds.size() == MAX_BATCH_SEGMENTS;
-        Urgency urgency = fullPage || expectedCount < segmentIds.size() ? Urgency.IMMEDIATE : Urgency.NEXT_CHECKPOINT;
-        var finishedCount = new AtomicInteger();
+        Urgency urgency = fullPage || expectsRemainder ? Urgency.IMMEDIATE : Urgency.NEXT_CHECKPOINT;
+        var remainder = new AtomicReference<Optional<Cursor>>();
         loop.commitTransaction(
-                urgency, transaction -> finishedCount.set(markSegments(transaction.rows(), segmentIds, maxRows)));
+                urgency, transaction -> remainder.set(markSegments(transaction.rows(), segmentIds, start, maxRows)));
         onMarked.run();
-
-        if (finishedCount.get() < segmentIds.size()) {
-            nextSegmentId = segmentIds.get(finishedCount.get());
+        Optional<Cursor> next = requireNonNull(remainder.get());
+        if (next.isPresent()) {
+            cursor = next.get();
         } else if (fullPage) {
-            nextSegmentId = segmentIds.getLast() + 1;
+            cursor = new Cursor(segmentIds.getLast() + 1, 0);
         } else {
             onSweepEnded.run();
             pendingMarks = false;
@@ -123,18 +129,19 @@ public final class Marker {
     }
 
     /** Marks in a batch that is discarded. That fills the block cache: a table read in the transaction delays checkpoints. */
-    private int prefetchByDryRun(MetadataView rows, List<Long> segmentIds, int maxRows) {
-        context.lookUpInParallel(
-                "marking-prefetch",
-                segmentIds,
-                segmentId -> rows.getSegment(segmentId)
-                        .flatMap(_ -> rows.findExtent(
-                                segmentId, rows.getProgress(segmentId).markedOffset())));
-        return markSegments(rows.newBatch(), segmentIds, maxRows);
+    private Optional<Cursor> prefetchByDryRun(MetadataView rows, List<Long> segmentIds, Cursor start, int maxRows) {
+        if (segmentIds.size() > 1) {
+            int segmentRows = Math.ceilDiv(maxRows, segmentIds.size());
+            context.lookUpInParallel(
+                    "marking-prefetch",
+                    segmentIds,
+                    segmentId -> markSegments(rows.newBatch(), List.of(segmentId), start, segmentRows));
+        }
+        return markSegments(rows.newBatch(), segmentIds, start, maxRows);
     }
 
-    private int markSegments(MetadataBatch rows, List<Long> segmentIds, int maxRows) {
+    private Optional<Cursor> markSegments(MetadataBatch rows, List<Long> segmentIds, Cursor start, int maxRows) {
         return MarkingBatch.markSegments(
-                rows, context.store().buckets().getRecord(), segmentIds, maxRows, context.getTimeMillis());
+                rows, context.store().buckets().getRecord(), segmentIds, start, maxRows, context.getTimeMillis());
     }
 }

@@ -10,6 +10,7 @@ import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.WriterRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One bounded step of marking: removes dead extents of truncated and deleted segments, and marks their chunks. Its
@@ -20,21 +21,44 @@ final class MarkingBatch {
     private final List<ExtentRow> removedExtents = new ArrayList<>();
     private int remainingRows;
 
+    /** The progress in the attributes of the current segment, which keeps a batch off the tombstones of the previous ones. */
+    private long expiryOffset;
+
+    /** Where a batch starts. The segment's attributes that expire below {@code expiryOffset} are already removed. */
+    record Cursor(long segmentId, long expiryOffset) {
+        static final Cursor FIRST = new Cursor(0, 0);
+    }
+
     private MarkingBatch(MetadataBatch rows, int maxRows) {
         this.rows = rows;
         this.remainingRows = maxRows;
     }
 
-    /** Removes at most {@code maxRows} attributes, extents and writers, and returns how many of {@code segmentIds} it finished. Blocks. */
-    static int markSegments(
-            MetadataBatch rows, BucketRecord buckets, List<Long> segmentIds, int maxRows, long timeMillis) {
+    /**
+     * Removes at most {@code maxRows} attributes, extents and writers of {@code segmentIds}. Returns where the next batch continues,
+     * or empty if this one has finished them all. Blocks.
+     */
+    static Optional<Cursor> markSegments(
+            MetadataBatch rows,
+            BucketRecord buckets,
+            List<Long> segmentIds,
+            Cursor start,
+            int maxRows,
+            long timeMillis) {
         var batch = new MarkingBatch(rows, maxRows);
-        int finishedCount = 0;
-        while (finishedCount < segmentIds.size() && batch.markSegment(segmentIds.get(finishedCount))) {
-            finishedCount++;
-        }
+        Optional<Cursor> next = batch.markUntilFull(segmentIds, start);
         ChunkReferences.releaseExtents(rows, buckets, batch.removedExtents, timeMillis);
-        return finishedCount;
+        return next;
+    }
+
+    private Optional<Cursor> markUntilFull(List<Long> segmentIds, Cursor start) {
+        for (long segmentId : segmentIds) {
+            expiryOffset = segmentId == start.segmentId() ? start.expiryOffset() : 0;
+            if (!markSegment(segmentId)) {
+                return Optional.of(new Cursor(segmentId, expiryOffset));
+            }
+        }
+        return Optional.empty();
     }
 
     /** Returns false if the row limit was reached, so that the segment may have more dead rows. */
@@ -43,14 +67,11 @@ final class MarkingBatch {
                 .orElseThrow(
                         () -> new IllegalStateException("segment " + segmentId + " awaits marking but has no row"));
         // Attributes come first, so that none that expires below the progress of the extents remains.
-        remainingRows -= segment.isPurged()
-                ? rows.getAttributes().purgeSegment(segmentId, remainingRows)
-                : rows.getAttributes()
-                        .deleteExpired(
-                                segmentId,
-                                rows.getProgress(segmentId).markedOffset(),
-                                segment.getStoredStartOffset(),
-                                remainingRows);
+        if (segment.isPurged()) {
+            remainingRows -= rows.getAttributes().purgeSegment(segmentId, remainingRows);
+        } else {
+            removeExpiredAttributes(segment);
+        }
         removeExtents(segmentId, segment.isPurged() ? Long.MAX_VALUE : segment.getStoredStartOffset());
         if (segment.isPurged()) {
             List<WriterKey> writers = rows.scanWriters(segmentId)
@@ -69,6 +90,19 @@ final class MarkingBatch {
             rows.deletePendingMark(segmentId);
         }
         return true;
+    }
+
+    private void removeExpiredAttributes(SegmentRow segment) {
+        List<Long> offsets = rows.getAttributes()
+                .deleteExpired(
+                        segment.segmentId(),
+                        Math.max(
+                                expiryOffset,
+                                rows.getProgress(segment.segmentId()).markedOffset()),
+                        segment.getStoredStartOffset(),
+                        remainingRows);
+        remainingRows -= offsets.size();
+        expiryOffset = offsets.isEmpty() ? expiryOffset : offsets.getLast();
     }
 
     private void removeExtents(long segmentId, long maxEndOffset) {

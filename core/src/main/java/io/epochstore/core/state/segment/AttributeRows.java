@@ -1,6 +1,9 @@
 package io.epochstore.core.state.segment;
 
-import com.google.common.collect.Lists;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.Sets;
@@ -11,25 +14,27 @@ import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.format.log.LogHeader;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.format.metadata.AttributeTables;
-import io.epochstore.core.format.metadata.MetadataBatch;
+import io.epochstore.core.format.table.Row;
+import io.epochstore.runtime.RadixSort;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Applies the attribute operations of the live log to the rows of the tables, for row loads and for checkpoints. Methods block. */
 public final class AttributeRows {
-    /** How many tombstones a range deletion adds to a batch before that may be flushed. */
-    private static final int DELETION_PAGE_SIZE = 1024;
-
-    /** How many range deletions read their first blocks together. The block cache keeps those until they are scanned. */
-    private static final int PREFETCHED_RANGE_COUNT = 128;
+    private static final Comparator<LogOperation.PutAttribute> ROW_ORDER = (left, right) -> AttributeTables.Key.compare(
+            left.segmentId(),
+            left.attribute().key(),
+            right.segmentId(),
+            right.attribute().key());
 
     private record Namespace(long segmentId, long namespace) {}
 
@@ -69,14 +74,15 @@ public final class AttributeRows {
     }
 
     /**
-     * Writes the attribute changes of the consecutive chunks {@code log}. It needs no segment row, and is idempotent.
+     * Passes the attribute rows and tombstones of the consecutive chunks {@code log} to {@code output}, in key order. It needs no
+     * segment row, and is idempotent.
      *
-     * @param prepareBatch returns the batch for the next rows, whose reads see all earlier rows
+     * @param stored the rows before {@code log}
      */
-    public static void writeRows(List<LogHeader> log, Supplier<MetadataBatch> prepareBatch) {
+    public static void writeRows(List<LogHeader> log, AttributeTables stored, Consumer<Row> output) {
         // Overlapping deletions are joined, so that no stored row or tombstone is scanned twice.
-        Map<Namespace, RangeSet<Long>> deletions =
-                new TreeMap<>(Comparator.comparingLong(Namespace::segmentId).thenComparingLong(Namespace::namespace));
+        Map<Namespace, RangeSet<Long>> deletions = new TreeMap<>(Comparator.comparingLong(Namespace::segmentId)
+                .thenComparing(Namespace::namespace, Long::compareUnsigned));
         List<LogOperation.PutAttribute> survivingPuts = new ArrayList<>();
         for (LogHeader header : log.reversed()) {
             for (LogOperation operation : header.getControlOperations().reversed()) {
@@ -98,22 +104,49 @@ public final class AttributeRows {
                 .forEach(indexes -> ranges.add(new AttributeTables.KeyRange(
                         namespace.segmentId(),
                         new AttributeRange(namespace.namespace(), indexes.lowerEndpoint(), indexes.upperEndpoint())))));
-        for (List<AttributeTables.KeyRange> page : Lists.partition(ranges, PREFETCHED_RANGE_COUNT)) {
-            prepareBatch.get().getAttributes().prefetchDeletions(page);
-            page.forEach(range -> deleteRange(range, prepareBatch));
-        }
-        survivingPuts
-                .reversed()
-                .forEach(put -> prepareBatch.get().getAttributes().putAttribute(put.segmentId(), put.attribute()));
+        List<LogOperation.PutAttribute> puts = sortLatestPuts(survivingPuts);
+        writeAttributes(puts, Iterators.peekingIterator(stored.iterateTombstones(ranges.iterator())), output);
+        writeExpiries(puts, output);
     }
 
-    private static void deleteRange(AttributeTables.KeyRange keys, Supplier<MetadataBatch> prepareBatch) {
-        Optional<AttributeRange> remainder = Optional.of(keys.range());
-        while (remainder.isPresent()) {
-            remainder = prepareBatch
-                    .get()
-                    .getAttributes()
-                    .deleteRange(keys.segmentId(), remainder.get(), DELETION_PAGE_SIZE);
+    /** Returns the last of the {@code newestFirst} puts of each key, in the order of their rows. */
+    private static List<LogOperation.PutAttribute> sortLatestPuts(List<LogOperation.PutAttribute> newestFirst) {
+        // The radix sort leaves only the few puts of each segment to compare. Both sorts are stable.
+        List<LogOperation.PutAttribute> puts = new ArrayList<>(newestFirst.size());
+        for (int index : RadixSort.sortIndexes(newestFirst.stream()
+                .mapToLong(LogOperation.PutAttribute::segmentId)
+                .toArray())) {
+            puts.add(newestFirst.get(index));
         }
+        puts.sort(ROW_ORDER);
+        return IntStream.range(0, puts.size())
+                .filter(index -> index == 0 || ROW_ORDER.compare(puts.get(index - 1), puts.get(index)) != 0)
+                .mapToObj(puts::get)
+                .toList();
+    }
+
+    /** Merges two sorted sequences. A put follows the deletions that contain it, and so replaces their tombstone. */
+    private static void writeAttributes(
+            List<LogOperation.PutAttribute> puts, PeekingIterator<Row> tombstones, Consumer<Row> output) {
+        for (LogOperation.PutAttribute put : puts) {
+            Row row = AttributeTables.encodeAttribute(put.segmentId(), put.attribute());
+            while (tombstones.hasNext()
+                    && Arrays.compareUnsigned(requireNonNull(tombstones.peek()).getKey(), row.getKey()) <= 0) {
+                Row tombstone = requireNonNull(tombstones.next());
+                if (!Arrays.equals(tombstone.getKey(), row.getKey())) {
+                    output.accept(tombstone);
+                }
+            }
+            output.accept(row);
+        }
+        tombstones.forEachRemaining(output);
+    }
+
+    private static void writeExpiries(List<LogOperation.PutAttribute> sortedPuts, Consumer<Row> output) {
+        sortedPuts.stream()
+                .filter(put -> put.attribute().expiryOffset() != Attribute.NEVER_EXPIRES)
+                .sorted(Comparator.comparingLong(LogOperation.PutAttribute::segmentId)
+                        .thenComparingLong(put -> put.attribute().expiryOffset()))
+                .forEachOrdered(put -> output.accept(AttributeTables.encodeExpiry(put.segmentId(), put.attribute())));
     }
 }

@@ -25,6 +25,7 @@ public final class AttributeScanner {
     private static final int MAX_ROW_BYTES = Limits.MAX_ATTRIBUTE_VALUE_BYTES + 64;
 
     private final Scheduler scheduler;
+    private final AttributeGapCache gaps = new AttributeGapCache();
     private final MemoryBudget replayPermit = MemoryBudget.createStandalone(1);
 
     public AttributeScanner(Scheduler scheduler) {
@@ -56,14 +57,18 @@ public final class AttributeScanner {
         }
     }
 
-    private static List<Attribute> readStoredPage(
+    private List<Attribute> readStoredPage(
             Snapshot snapshot, SegmentState segment, AttributeRange range, int pageSize) {
         return snapshot.tables()
                 .runBoundedQuery(
                         (long) pageSize * MAX_ROW_BYTES,
-                        tables -> tables.getAttributes()
-                                .scanDescending(segment.getId(), range)
-                                .filter(attribute -> !attribute.isExpired(segment.getStartOffset()))
+                        tables -> gaps.removeGaps(snapshot.tables(), segment, range).stream()
+                                .flatMap(part -> tables.getAttributes()
+                                        .scanUnexpired(
+                                                segment.getId(),
+                                                part,
+                                                segment.getStartOffset(),
+                                                gap -> gaps.addGap(snapshot.tables(), segment, gap)))
                                 .limit(pageSize)
                                 .toList());
     }

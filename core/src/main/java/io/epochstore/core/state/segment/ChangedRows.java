@@ -44,6 +44,9 @@ public final class ChangedRows {
         /** Returns how much heap the rows of one page may take. */
         long getMaxPageBytes();
 
+        /** Reports that no further page follows. */
+        void releasePageMemory();
+
         /** Reports the size to which the current page has grown. */
         void reserveMemory(long sizeBytes);
     }
@@ -70,8 +73,12 @@ public final class ChangedRows {
         List<List<Long>> pages = rows.listSegmentPages();
         pages.forEach(rows::writeSegments);
         pages.forEach(rows::writeWriters);
+        output.releasePageMemory();
+        AttributeRows.writeRows(
+                Lists.transform(snapshot.log(), LiveChunk::getHeader),
+                snapshot.tables().getAttributes(),
+                output::putSortedRow);
         output.finishSortedRows();
-        AttributeRows.writeRows(Lists.transform(snapshot.log(), LiveChunk::getHeader), output::prepareBatch);
     }
 
     private void writeCounters(MetadataBatch batch) {

@@ -1,7 +1,6 @@
 package io.epochstore.core.write.checkpoint;
 
 import com.google.common.primitives.Ints;
-import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.MetadataBatch;
@@ -13,6 +12,7 @@ import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.ChangedRows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,26 +23,33 @@ import org.jspecify.annotations.Nullable;
  * several chunks. A small one reserves nothing, so it never waits for another container.
  */
 final class Level0Writer implements ChangedRows.Output, AutoCloseable {
-    private static final int RESERVATIONS_PER_BUDGET = 6;
 
     // Fractions of a reservation. Encoding a batch takes twice its size again.
     private static final int PAGE_DIVISOR = 2;
     private static final int BATCH_DIVISOR = 6;
 
+    private static final int BATCH_DIVISOR_AFTER_PAGES = 3;
     private static final int UNRESERVED_DIVISOR = 32;
 
     private final EpochContext context;
     private final TableStore tableStore;
-    private final MemoryBudget budget;
+    private final TableWriteBudget budget;
     private final long reservationBytes;
     private final Supplier<TableKey> takeKey;
     private final List<TableChunkDescriptor> baseChunks;
     private final List<TableChunkDescriptor> writtenChunks = new ArrayList<>();
     private MetadataBatch batch;
-    private boolean reserved;
+
+    /** Also the size of a chunk of sorted rows. Each chunk costs the publication a round trip. */
+    private long maxBatchBytes;
+
+    private @Nullable Runnable releaseReservation;
 
     /** The sorted rows that did not fit in the batch. Encoded, they take a third of the heap. */
     private @Nullable TableChunkBuilder sortedRows;
+
+    /** The upload of the previous chunk of sorted rows, which overlaps with the encoding and the intent of the next. */
+    private @Nullable CompletableFuture<TableChunkDescriptor> upload;
 
     private boolean bypassesBatch;
 
@@ -50,14 +57,15 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
     Level0Writer(
             EpochContext context,
             TableStore tableStore,
-            MemoryBudget budget,
+            TableWriteBudget budget,
             DurableVersion base,
             Supplier<TableKey> takeKey) {
         this.context = context;
         this.tableStore = tableStore;
         this.budget = budget;
         this.takeKey = takeKey;
-        reservationBytes = budget.getCapacityBytes() / RESERVATIONS_PER_BUDGET;
+        reservationBytes = budget.getPublicationBytes();
+        maxBatchBytes = reservationBytes / BATCH_DIVISOR;
         baseChunks = base.journal().tables();
         batch = base.metadata().newBatch();
     }
@@ -71,7 +79,7 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
     public MetadataBatch prepareBatch() {
         long batchBytes = batch.getChanges().estimateHeapBytes();
         reserveMemory(batchBytes);
-        if (batchBytes > reservationBytes / BATCH_DIVISOR) {
+        if (batchBytes > maxBatchBytes) {
             flushBatch();
             batch = openWrittenRows().newBatch();
         }
@@ -82,16 +90,14 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
     public void putSortedRow(Row row) {
         long batchBytes = batch.getChanges().estimateHeapBytes();
         reserveMemory(batchBytes);
-        bypassesBatch |= batchBytes > reservationBytes / BATCH_DIVISOR;
+        bypassesBatch |= batchBytes > maxBatchBytes;
         if (!bypassesBatch) {
             batch.getChanges().put(row);
-        } else if (sortedRows == null) {
-            sortedRows = tableStore.startChunk(row);
-        } else {
+        } else if (sortedRows != null && sortedRows.hasRoomFor(row, Ints.saturatedCast(maxBatchBytes))) {
             sortedRows.addRow(row);
-            if (sortedRows.isFull(Ints.saturatedCast(reservationBytes / BATCH_DIVISOR))) {
-                flushSortedRows();
-            }
+        } else {
+            flushSortedRows();
+            sortedRows = tableStore.startChunk(row);
         }
     }
 
@@ -99,6 +105,7 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
     public void finishSortedRows() {
         if (bypassesBatch) {
             flushSortedRows();
+            awaitUpload();
             batch = openWrittenRows().newBatch(batch.getChanges());
         }
     }
@@ -109,10 +116,14 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
     }
 
     @Override
+    public void releasePageMemory() {
+        maxBatchBytes = reservationBytes / BATCH_DIVISOR_AFTER_PAGES;
+    }
+
+    @Override
     public void reserveMemory(long sizeBytes) {
-        if (!reserved && sizeBytes > reservationBytes / UNRESERVED_DIVISOR) {
-            budget.acquireBlocking(reservationBytes, context.getScheduler());
-            reserved = true;
+        if (releaseReservation == null && sizeBytes > reservationBytes / UNRESERVED_DIVISOR) {
+            releaseReservation = budget.reserveForPublication(context.getScheduler());
         }
     }
 
@@ -125,10 +136,17 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
         return writtenChunks;
     }
 
+    /** After a failure, waits for the upload, whose intent the next attempt abandons. */
     @Override
     public void close() {
-        if (reserved) {
-            budget.release(reservationBytes);
+        try {
+            if (upload != null) {
+                context.getScheduler().awaitCompletion(upload);
+            }
+        } finally {
+            if (releaseReservation != null) {
+                releaseReservation.run();
+            }
         }
     }
 
@@ -139,13 +157,24 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
     }
 
     private void flushSortedRows() {
-        if (sortedRows != null) {
-            writtenChunks.add(tableStore.flush(sortedRows, takeKey.get()));
+        TableChunkBuilder rows = sortedRows;
+        if (rows != null) {
             sortedRows = null;
+            TableKey key = takeKey.get();
+            awaitUpload();
+            upload = context.getScheduler().fork("table-upload", () -> tableStore.flush(rows, key));
+        }
+    }
+
+    private void awaitUpload() {
+        if (upload != null) {
+            writtenChunks.add(context.getScheduler().await(upload));
+            upload = null;
         }
     }
 
     private void flushBatch() {
+        awaitUpload();
         writtenChunks.add(tableStore.flush(batch.getChanges(), takeKey.get()));
     }
 }

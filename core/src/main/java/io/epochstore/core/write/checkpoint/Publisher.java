@@ -1,6 +1,5 @@
 package io.epochstore.core.write.checkpoint;
 
-import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.CorruptObjectException;
@@ -36,7 +35,7 @@ public final class Publisher implements AutoCloseable {
     private final EpochContext context;
     private final TableStore tableStore;
     private final VersionSet versions;
-    private final MemoryBudget tableBudget;
+    private final TableWriteBudget tableBudget;
     private final TableMerger merger;
     private final RewriteQueue rewrites;
     private final Duration maxDelay;
@@ -66,7 +65,7 @@ public final class Publisher implements AutoCloseable {
             EpochContext context,
             TableStore tableStore,
             VersionSet versions,
-            MemoryBudget tableBudget,
+            TableWriteBudget tableBudget,
             Duration maxDelay) {
         this.context = context;
         this.tableStore = tableStore;

@@ -1,6 +1,5 @@
 package io.epochstore.core.write.checkpoint;
 
-import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.format.journal.JournalEdit;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
@@ -13,7 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Executes table merges within the node's budget. Thread-safe. */
-record TableMerger(EpochContext context, TableStore tableStore, VersionSet versions, MemoryBudget tableBudget) {
+record TableMerger(EpochContext context, TableStore tableStore, VersionSet versions, TableWriteBudget tableBudget) {
     record MergeResult(List<TableKey> inputs, List<JournalEdit> edits) {}
 
     /** Records intents, writes the outputs of {@code plan}, and returns what publishes them, or abandons them if an input is damaged or an upload stalls. Blocks. */
@@ -40,12 +39,7 @@ record TableMerger(EpochContext context, TableStore tableStore, VersionSet versi
     }
 
     private List<TableChunkDescriptor> mergeWithinBudget(MergePlan plan, List<TableKey> keys) {
-        long heapBytes = tableStore.estimateMergeHeapBytes(plan);
-        tableBudget.acquireBlocking(heapBytes, context.getScheduler());
-        try {
-            return tableStore.merge(plan, keys);
-        } finally {
-            tableBudget.release(heapBytes);
-        }
+        return tableBudget.runMerge(
+                tableStore.estimateMergeHeapBytes(plan), context.getScheduler(), () -> tableStore.merge(plan, keys));
     }
 }

@@ -98,9 +98,9 @@ final class AttributeCache extends RowTable<AttributeTables.Key, Attribute> {
                 new AttributeTables.Key(getKeyWord(row, 0), new AttributeKey(getKeyWord(row, 1), getKeyWord(row, 2))));
     }
 
-    /** No command reads the entries of the event time index. */
+    /** The namespaces of the event time index have no conditions. {@link EventTimeRows} has its state. */
     private static boolean isCacheable(long namespace) {
-        return namespace >= EventTimeIndex.STATE_KEY.namespace();
+        return namespace > EventTimeIndex.STATE_KEY.namespace();
     }
 
     @Override

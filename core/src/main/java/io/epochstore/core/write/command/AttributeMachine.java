@@ -37,7 +37,7 @@ record AttributeMachine(GroupCommit log, CachedRows rows) {
                 .conditions()
                 .forEach(condition -> rows.attributes.pinAttribute(segmentId, condition.key(), commandSerial));
         if (metadata.eventTimeMillis().isPresent()) {
-            rows.attributes.pinAttribute(segmentId, EventTimeIndex.STATE_KEY, commandSerial);
+            rows.eventTimes.pin(segmentId, commandSerial);
         }
     }
 
@@ -52,8 +52,7 @@ record AttributeMachine(GroupCommit log, CachedRows rows) {
         List<LogOperation.AttributeOperation> operations = new ArrayList<>();
         addOperations(segmentId, metadata.update(), offsets, operations);
         metadata.eventTimeMillis().ifPresent(timeMillis -> {
-            // The state is short enough to be its own fingerprint.
-            Optional<AttributeValue> state = rows.attributes.findFingerprint(segment, EventTimeIndex.STATE_KEY);
+            Optional<AttributeValue> state = rows.eventTimes.findState(segment);
             addOperations(segmentId, EventTimeIndex.planUpdate(state, timeMillis, offsets), offsets, operations);
         });
         return operations;
@@ -62,6 +61,7 @@ record AttributeMachine(GroupCommit log, CachedRows rows) {
     void applyOperations(List<LogOperation.AttributeOperation> operations, long commandSerial) {
         for (LogOperation.AttributeOperation operation : operations) {
             rows.attributes.applyOperation(operation, commandSerial);
+            rows.eventTimes.applyOperation(operation, commandSerial);
             log.addOperation(operation);
         }
     }

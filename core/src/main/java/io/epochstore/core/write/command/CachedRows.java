@@ -4,7 +4,7 @@ import io.epochstore.core.state.segment.NodeRuleCache;
 import java.util.Arrays;
 import java.util.Comparator;
 
-/** The segment, name, writer and attribute rows on which the state machine works. Confined to the epoch's executor. */
+/** The segment, name, writer, attribute and event time rows on which the state machine works. Confined to the epoch's executor. */
 final class CachedRows implements AutoCloseable {
     private static final Comparator<RowTable<?, ?>> LARGEST_FIRST =
             Comparator.comparingLong(table -> -table.getSizeBytes());
@@ -18,6 +18,7 @@ final class CachedRows implements AutoCloseable {
     final NameRows names;
     final WriterRows writers;
     final AttributeCache attributes;
+    final EventTimeRows eventTimes;
     final RuleCache rules;
 
     private final RowTable<?, ?>[] tables;
@@ -36,17 +37,26 @@ final class CachedRows implements AutoCloseable {
         names = new NameRows(Math.min(maxRowCount, MAX_NAME_COUNT), hashSeed);
         writers = new WriterRows(maxRowCount, hashSeed);
         attributes = new AttributeCache(Math.min(maxRowCount, MAX_ATTRIBUTE_COUNT), hashSeed);
-        tables = new RowTable<?, ?>[] {segments, names, writers, attributes};
+        eventTimes = new EventTimeRows(maxRowCount, hashSeed);
+        tables = new RowTable<?, ?>[] {segments, names, writers, attributes, eventTimes};
     }
 
     boolean hasUnloadedRows() {
-        return segments.hasUnloaded() || names.hasUnloaded() || writers.hasUnloaded() || attributes.hasUnloaded();
+        return segments.hasUnloaded()
+                || names.hasUnloaded()
+                || writers.hasUnloaded()
+                || attributes.hasUnloaded()
+                || eventTimes.hasUnloaded();
     }
 
     /** Returns the load of the rows pinned since the previous call. */
     RowLoad planLoad() {
         return new RowLoad(
-                segments.takeUnloaded(), names.takeUnloaded(), writers.takeUnloaded(), attributes.takeUnloaded());
+                segments.takeUnloaded(),
+                names.takeUnloaded(),
+                writers.takeUnloaded(),
+                attributes.takeUnloaded(),
+                eventTimes.takeUnloaded());
     }
 
     /** Takes the excess from the largest table first, so that short-lived writers do not displace their segments. */
@@ -68,6 +78,10 @@ final class CachedRows implements AutoCloseable {
     }
 
     private long getSizeBytes() {
-        return segments.getSizeBytes() + names.getSizeBytes() + writers.getSizeBytes() + attributes.getSizeBytes();
+        return segments.getSizeBytes()
+                + names.getSizeBytes()
+                + writers.getSizeBytes()
+                + attributes.getSizeBytes()
+                + eventTimes.getSizeBytes();
     }
 }

@@ -1,5 +1,6 @@
 package io.epochstore.core.write.command;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.ContainerException;
@@ -9,11 +10,13 @@ import io.epochstore.core.format.metadata.AttributeTables;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.AttributeRows;
 import io.epochstore.core.state.segment.CommittedState;
+import io.epochstore.core.state.segment.EventTimeIndex;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.state.segment.WriterState;
 import io.epochstore.runtime.Parallel;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -24,7 +27,8 @@ record RowLoad(
         RowTable.Load<Long, SegmentState> segments,
         RowTable.Load<String, NameRows.Binding> names,
         RowTable.Load<WriterKey, WriterState> writers,
-        RowTable.Load<AttributeTables.Key, Attribute> attributes) {
+        RowTable.Load<AttributeTables.Key, Attribute> attributes,
+        RowTable.Load<Long, Attribute> eventTimes) {
     private static final int MAX_CONCURRENT_ROW_READS = 256;
 
     /**
@@ -36,6 +40,7 @@ record RowLoad(
         addRead(reads, context, state, segments, Snapshot::loadSegments);
         addRead(reads, context, state, writers, Snapshot::loadWriters);
         addRead(reads, context, state, attributes, AttributeRows::loadFingerprints);
+        addRead(reads, context, state, eventTimes, RowLoad::loadEventTimes);
         addRead(reads, context, state, names, RowLoad::loadNames);
         // Each kind of row has its own table blocks, whose GETs would otherwise be serial.
         List<Runnable> actions =
@@ -81,6 +86,17 @@ record RowLoad(
         names.installFailure(failure);
         writers.installFailure(failure);
         attributes.installFailure(failure);
+        eventTimes.installFailure(failure);
+    }
+
+    private static Map<Long, Attribute> loadEventTimes(Snapshot snapshot, List<Long> segmentIds) {
+        Map<Long, Attribute> states = new HashMap<>();
+        AttributeRows.loadFingerprints(
+                        snapshot,
+                        Lists.transform(
+                                segmentIds, segmentId -> new AttributeTables.Key(segmentId, EventTimeIndex.STATE_KEY)))
+                .forEach((key, state) -> states.put(key.segmentId(), state));
+        return states;
     }
 
     private static Map<String, NameRows.Binding> loadNames(Snapshot snapshot, List<String> names) {

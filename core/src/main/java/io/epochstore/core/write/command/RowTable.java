@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Once the table is full, most new rows are <em>transient</em>: they are evicted first, unless they are used again meanwhile.
  * Segments that take turns would otherwise each evict the row that is needed next, and none would ever hit (bimodal insertion).
  */
-abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, AttributeCache {
+abstract sealed class RowTable<K, V> permits SegmentRows, WriterRows, NameRows, AttributeCache, EventTimeRows {
     private static final int CONTROL = 0;
     private static final int FIRST_KEY = 1;
     private static final int MIN_CAPACITY = 16;

@@ -1,0 +1,290 @@
+package io.epochstore.core.container;
+
+import static io.epochstore.core.container.TestCluster.runScenario;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.epochstore.core.api.AppendColumns;
+import io.epochstore.core.api.AppendMetadata;
+import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.AttributeKey;
+import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.api.AttributeScan;
+import io.epochstore.core.api.AttributeUpdate;
+import io.epochstore.core.api.AttributeValue;
+import io.epochstore.core.api.Container;
+import io.epochstore.core.api.ErrorCode;
+import io.epochstore.core.api.Limits;
+import io.epochstore.core.api.OffsetRange;
+import io.epochstore.core.api.OpenedWriter;
+import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.RetentionPolicy;
+import io.epochstore.core.api.WriterKey;
+import io.epochstore.core.container.TestCluster.Writer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The store requests and round trips that many attributes cost appends, checkpoints, marking and lookups. */
+class AttributeLoadTest {
+    private static final Duration ROUND_TRIP = Duration.ofMillis(100);
+    private static final int BATCH_SIZE = 1000;
+    private static final AttributeValue LARGE_VALUE = AttributeValue.wrap(new byte[Limits.MAX_ATTRIBUTE_VALUE_BYTES]);
+    private static final ContainerConfig WITH_GRACE_PERIOD =
+            ContainerConfig.DEFAULT.withGc(ContainerConfig.DEFAULT.gc().withGracePeriod(Duration.ofDays(1)));
+
+    /** One container's part of the 200,000 segments of a default node. */
+    @Test
+    void eventTimesOfManySegmentsNeedFewRoundTripsInCheckpointsAndNoneInAppends() {
+        runScenario(
+                withBlockCache(16 << 20),
+                /* seedCount= */ 1,
+                cluster -> {
+                    var traffic = new StoreTraffic(cluster);
+                    Container container = cluster.openContainer("a");
+                    List<Writer> writers = createSegments(cluster, container, 50_000);
+                    cluster.store.setLatencyModel(_ -> ROUND_TRIP);
+                    int roundCount = 4;
+                    for (int round = 1; round <= roundCount; round++) {
+                        traffic.resetCounts();
+                        appendToAll(cluster, container, writers, round, createEventTime(1000L * round));
+                        if (round == 2) {
+                            assertThat(traffic.countReads("/table/")).isZero();
+                        }
+                        assertThat(countRoundTrips(cluster, () -> cluster.await(container.checkpointNow())))
+                                .isLessThan(40);
+                    }
+                    assertThat(cluster.await(container.findEventTimeRange(
+                                    writers.getLast().segmentId(), 2000, 4000)))
+                            .isEqualTo(new OffsetRange(1, 3));
+                });
+    }
+
+    @Test
+    void markingReadsTheExpiredAttributesOfManySegmentsInParallel() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container first = cluster.openContainer("a");
+                    List<Writer> writers = createSegments(cluster, first, 250);
+                    // Each segment has blocks of its own.
+                    for (int sequence = 1; sequence <= 20; sequence++) {
+                        appendToAll(cluster, first, writers, sequence, createExpiringPut(sequence, LARGE_VALUE));
+                    }
+                    cluster.await(first.checkpointNow());
+                    Container container = cluster.openContainer("b");
+                    writers.stream()
+                            .map(writer -> container.truncateSegment(writer.segmentId(), 1))
+                            .toList()
+                            .forEach(cluster::await);
+                    cluster.store.setLatencyModel(_ -> ROUND_TRIP);
+                    assertThat(countRoundTrips(cluster, () -> cluster.await(container.collectNow())))
+                            .isLessThan(writers.size() / 2);
+                    assertThat(countStoredAttributes(cluster, writers.getLast()))
+                            .isEqualTo(19);
+                });
+    }
+
+    @Test
+    void markingDoesNotCrossTheTombstonesOfItsEarlierBatches() {
+        ContainerConfig config = withBlockCache(1 << 20);
+        runScenario(
+                config,
+                /* seedCount= */ 1,
+                cluster -> {
+                    var traffic = new StoreTraffic(cluster);
+                    Container container = cluster.openContainer("a");
+                    Writer writer = cluster.createSegment(container, "truck");
+                    int attributeCount = 400_000;
+                    appendEach(
+                            cluster,
+                            container,
+                            writer,
+                            attributeCount,
+                            index -> createExpiringPut(index, AttributeValue.ofLongs()));
+                    cluster.await(container.checkpointNow());
+                    cluster.sleepMillis(60_000);
+                    traffic.resetCounts();
+                    cluster.await(container.truncateSegment(writer.segmentId(), attributeCount));
+                    cluster.await(container.collectNow());
+                    assertThat(traffic.sumReadBytes("/table/") / attributeCount).isLessThan(300);
+                    assertThat(countStoredAttributes(cluster, writer)).isZero();
+                });
+    }
+
+    @Test
+    void burstOfLookupsCrossesExpiredAttributesOnce() {
+        runScenario(
+                WITH_GRACE_PERIOD,
+                /* seedCount= */ 1,
+                cluster -> {
+                    var traffic = new StoreTraffic(cluster);
+                    int attributeCount = 4000;
+                    Writer writer = storeExpiredAttributes(cluster, attributeCount);
+                    Container container = cluster.openContainer("b");
+                    traffic.resetCounts();
+                    List<CompletableFuture<AttributeScan>> scans = IntStream.range(0, 100)
+                            .mapToObj(index -> container.scanAttributes(
+                                    writer.segmentId(), AttributeRange.upTo(0, attributeCount / 2 + 20L * index), 1))
+                            .toList();
+                    assertThat(Lists.transform(scans, cluster::await))
+                            .allSatisfy(scan -> assertThat(scan.attributes())
+                                    .map(Attribute::key)
+                                    .containsExactly(new AttributeKey(0, 0)));
+                    assertThat(traffic.sumReadBytes("/table/"))
+                            .isLessThan(3L * attributeCount * LARGE_VALUE.getSizeBytes());
+
+                    // A later attribute within the gap is visible in the log, and then in the next version of the
+                    // tables.
+                    var laterKey = new AttributeKey(0, 1000);
+                    cluster.await(container.updateAttributes(
+                            writer.segmentId(),
+                            AttributeUpdate.ofPuts(List.of(new AttributeUpdate.Put(laterKey, LARGE_VALUE)))));
+                    for (int source = 0; source < 3; source++) {
+                        assertThat(cluster.await(container.scanAttributes(
+                                                writer.segmentId(), AttributeRange.upTo(0, attributeCount), 3))
+                                        .attributes())
+                                .map(Attribute::key)
+                                .containsExactly(laterKey, new AttributeKey(0, 0));
+                        cluster.await(container.checkpointNow());
+                    }
+                });
+    }
+
+    @Test
+    void longScansEndWithTheirCalls() {
+        runScenario(
+                WITH_GRACE_PERIOD,
+                /* seedCount= */ 1,
+                cluster -> {
+                    var traffic = new StoreTraffic(cluster);
+                    int attributeCount = 8000;
+                    Writer writer = storeExpiredAttributes(cluster, attributeCount);
+                    var isCancelled = new AtomicBoolean();
+                    Container container = cluster.openContainer("b").withCancellation(isCancelled::get);
+                    cluster.store.setLatencyModel(_ -> ROUND_TRIP);
+                    traffic.resetCounts();
+                    List<CompletableFuture<AttributeScan>> scans = IntStream.range(0, 10)
+                            .mapToObj(_ -> container.scanAttributes(
+                                    writer.segmentId(), AttributeRange.upTo(0, attributeCount), 1))
+                            .toList();
+                    while (traffic.sumReadBytes("/table/") < 1 << 20) {
+                        cluster.sleepMillis(ROUND_TRIP.toMillis());
+                    }
+                    isCancelled.set(true);
+                    scans.forEach(scan -> cluster.assertFailure(ErrorCode.OVERLOADED, scan));
+                    assertThat(traffic.sumReadBytes("/table/"))
+                            .isLessThan(attributeCount / 2L * LARGE_VALUE.getSizeBytes());
+                });
+    }
+
+    private static ContainerConfig withBlockCache(long sizeBytes) {
+        MemorySettings memory = MemorySettings.DEFAULT;
+        return ContainerConfig.DEFAULT.withMemory(new MemorySettings(
+                memory.poolBytes(),
+                memory.appendBytes(),
+                memory.recoveryBytes(),
+                memory.readBytes(),
+                memory.compactionBytes(),
+                sizeBytes,
+                memory.rowCacheBytes(),
+                memory.tableWriteBytes()));
+    }
+
+    /** Returns the writer of a segment in which all attributes but that of index 0 have expired. No node serves it. */
+    private static Writer storeExpiredAttributes(TestCluster cluster, int attributeCount) {
+        Container container = cluster.openContainer("a");
+        Writer writer = cluster.createSegment(container, "truck");
+        cluster.await(container.updateAttributes(
+                writer.segmentId(),
+                AttributeUpdate.ofPuts(List.of(new AttributeUpdate.Put(new AttributeKey(0, 0), LARGE_VALUE)))));
+        appendEach(cluster, container, writer, attributeCount, index -> createExpiringPut(index + 1, LARGE_VALUE));
+        cluster.await(container.truncateSegment(writer.segmentId(), attributeCount));
+        cluster.await(container.checkpointNow());
+        cluster.sleepMillis(60_000);
+        cluster.await(container.handOff());
+        return writer;
+    }
+
+    private static List<Writer> createSegments(TestCluster cluster, Container container, int segmentCount) {
+        List<Writer> writers = new ArrayList<>();
+        for (List<Integer> indexes :
+                Lists.partition(IntStream.range(0, segmentCount).boxed().toList(), 10 * BATCH_SIZE)) {
+            List<WriterKey> keys = indexes.stream()
+                    .map(index -> container.createSegment("trucks/" + index, RetentionPolicy.KEEP_ALL, 0))
+                    .toList()
+                    .stream()
+                    .map(created -> new WriterKey(cluster.await(created).segmentId(), new UUID(0, 1)))
+                    .toList();
+            for (List<WriterKey> batch : Lists.partition(keys, BATCH_SIZE)) {
+                List<Outcome<OpenedWriter>> opened = cluster.await(container.openWriters(batch));
+                for (int index = 0; index < batch.size(); index++) {
+                    writers.add(new Writer(
+                            batch.get(index).segmentId(),
+                            new UUID(0, 1),
+                            opened.get(index).getOrThrow().generation()));
+                }
+            }
+        }
+        cluster.await(container.checkpointNow());
+        return writers;
+    }
+
+    /** Appends one byte with {@code metadata} for each of {@code writers}. */
+    private static void appendToAll(
+            TestCluster cluster, Container container, List<Writer> writers, long sequence, AppendMetadata metadata) {
+        for (List<Writer> batch : Lists.partition(writers, 5 * BATCH_SIZE)) {
+            var appends = AppendColumns.copyOf(Lists.transform(batch, writer -> writer.newAppend(sequence, "x")));
+            IntStream.range(0, batch.size()).forEach(index -> appends.setMetadata(index, metadata));
+            assertThat(cluster.await(container.append(appends)).hasFailures()).isFalse();
+        }
+    }
+
+    /** Makes the first {@code appendCount} appends of {@code writer}, of one byte each. */
+    private static void appendEach(
+            TestCluster cluster,
+            Container container,
+            Writer writer,
+            int appendCount,
+            IntFunction<AppendMetadata> getMetadata) {
+        for (List<Integer> batch :
+                Lists.partition(IntStream.range(0, appendCount).boxed().toList(), 2 * BATCH_SIZE)) {
+            var appends = AppendColumns.copyOf(
+                    Lists.transform(batch, index -> writer.newAppend(index + 1, batch.getFirst(), index, "x")));
+            IntStream.range(0, batch.size())
+                    .forEach(index -> appends.setMetadata(index, getMetadata.apply(batch.get(index))));
+            assertThat(cluster.await(container.append(appends)).hasFailures()).isFalse();
+        }
+    }
+
+    private static AppendMetadata createEventTime(long timeMillis) {
+        return new AppendMetadata(AttributeUpdate.NONE, OptionalLong.of(timeMillis));
+    }
+
+    private static AppendMetadata createExpiringPut(long index, AttributeValue value) {
+        return new AppendMetadata(AttributeUpdate.ofPuts(
+                List.of(new AttributeUpdate.Put(new AttributeKey(0, index), value, /* expiresWithAppend= */ true))));
+    }
+
+    private static long countStoredAttributes(TestCluster cluster, Writer writer) {
+        return cluster.createInspector()
+                .runQuery(version -> version.metadata()
+                        .getAttributes()
+                        .scanSegment(writer.segmentId())
+                        .count());
+    }
+
+    private static long countRoundTrips(TestCluster cluster, Runnable action) {
+        long startNanos = cluster.environment.clock().nanoTime();
+        action.run();
+        return (cluster.environment.clock().nanoTime() - startNanos) / ROUND_TRIP.toNanos();
+    }
+}
