@@ -45,7 +45,7 @@ class NodeConfigurationTest {
                         "bind = 127.0.0.1",
                         "hedge-delay = 2000ms",
                         "storage-class = GLACIER_IR",
-                        "compression-level = 2",
+                        "compression-level = 1",
                         "grant = [a read x y, b write]");
     }
 

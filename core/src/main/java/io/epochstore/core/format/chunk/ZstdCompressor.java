@@ -9,11 +9,18 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Compresses with the zstd library at {@code level}. Thread-safe. */
 public record ZstdCompressor(int level) implements BlockCompressor {
-    /** The ratio of telemetry at level 3, for less CPU time (journal/decisions/compression.md). */
-    public static final int DEFAULT_LEVEL = 2;
+    /** Within 5% of the ratio of level 2, for three quarters of its CPU time (journal/decisions/compression.md). */
+    public static final int DEFAULT_LEVEL = 1;
 
     /** Higher levels compress under 30 MB a second on a core, which is less than a node ingests. */
     public static final int MAX_LEVEL = 9;
+
+    // At level 1, the library would choose 6 and 14 for a block. Its short matches cost records both time and space.
+    private static final int FAST_MIN_MATCH_BYTES = 7;
+    private static final int FAST_HASH_LOG = 15;
+
+    /** Lets the library derive a parameter from the level. */
+    private static final int LEVEL_DEFAULT = 0;
 
     private static final Deque<ZstdCompressCtx> IDLE_CONTEXTS = new ConcurrentLinkedDeque<>();
 
@@ -25,7 +32,10 @@ public record ZstdCompressor(int level) implements BlockCompressor {
     public void compressBlock(ByteBuffer block, ByteBuffer frame) {
         ZstdCompressCtx idle = IDLE_CONTEXTS.pollFirst();
         ZstdCompressCtx context = idle == null ? new ZstdCompressCtx() : idle;
-        var _ = context.setLevel(level).compress(frame, block);
+        var _ = context.setLevel(level)
+                .setMinMatch(level == 1 ? FAST_MIN_MATCH_BYTES : LEVEL_DEFAULT)
+                .setHashLog(level == 1 ? FAST_HASH_LOG : LEVEL_DEFAULT)
+                .compress(frame, block);
         IDLE_CONTEXTS.addFirst(context);
     }
 }
