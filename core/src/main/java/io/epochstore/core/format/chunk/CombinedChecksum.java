@@ -6,11 +6,16 @@ package io.epochstore.core.format.chunk;
  * <p>{@code crc(a + b) = crc(a) * x^(8 * length(b)) + crc(b)} over GF(2), modulo the CRC's polynomial. Polynomials are
  * bit-reversed, as in the CRC itself: the highest bit is the coefficient of x^0.
  */
-final class CombinedChecksum {
+public final class CombinedChecksum {
     private static final int CASTAGNOLI_POLYNOMIAL = 0x82f63b78;
 
     private static final int ONE = Integer.MIN_VALUE;
     private static final int DIGIT_COUNT = 1 << Byte.SIZE;
+
+    private static final long EVERY_FOURTH_BIT = 0x1111_1111_1111_1111L;
+
+    /** Element {@code b} is the polynomial in the lowest byte {@code b}, times x^8. */
+    private static final int[] BYTE_REMAINDERS = computeByteRemainders();
 
     /** Element {@code [i][d]} is {@code x^(8 * d * 256^i)}, the factor for the digit d at index i of a length in base 256. */
     private static final int[][] LENGTH_FACTORS = computeLengthFactors();
@@ -20,7 +25,7 @@ final class CombinedChecksum {
     /** Returns the CRC32C of two parts, of which the second has {@code secondLength} bytes. */
     static int combineCrc32cs(int firstCrc32c, int secondCrc32c, int secondLength) {
         int shifted = firstCrc32c;
-        for (int index = 0, digits = secondLength; digits != 0; index++, digits /= DIGIT_COUNT) {
+        for (int index = 0, digits = secondLength; digits != 0 && shifted != 0; index++, digits /= DIGIT_COUNT) {
             shifted = multiplyPolynomials(LENGTH_FACTORS[index][digits % DIGIT_COUNT], shifted);
         }
         return shifted ^ secondCrc32c;
@@ -35,11 +40,11 @@ final class CombinedChecksum {
         return combined;
     }
 
-    void addPart(int partCrc32c, int partLength) {
+    public void addPart(int partCrc32c, int partLength) {
         crc32c = combineCrc32cs(crc32c, partCrc32c, partLength);
     }
 
-    int getCrc32c() {
+    public int getCrc32c() {
         return crc32c;
     }
 
@@ -56,12 +61,39 @@ final class CombinedChecksum {
         return factors;
     }
 
+    private static int[] computeByteRemainders() {
+        int[] remainders = new int[DIGIT_COUNT];
+        for (int value = 0; value < DIGIT_COUNT; value++) {
+            int remainder = value;
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                remainder = (remainder >>> 1) ^ (CASTAGNOLI_POLYNOMIAL & -(remainder & 1));
+            }
+            remainders[value] = remainder;
+        }
+        return remainders;
+    }
+
     private static int multiplyPolynomials(int left, int right) {
-        int product = 0;
-        int term = right;
-        for (int coefficients = left; coefficients != 0 && term != 0; coefficients <<= 1) {
-            product ^= term & (coefficients >> (Integer.SIZE - 1));
-            term = (term >>> 1) ^ (CASTAGNOLI_POLYNOMIAL & -(term & 1));
+        // The high half has the coefficients of x^0 to x^31, and the low half a polynomial that still lacks its factor
+        // x^32.
+        long product = multiplyWithoutCarries(Integer.toUnsignedLong(left), Integer.toUnsignedLong(right)) << 1;
+        int remainder = (int) product;
+        for (int index = 0; index < Integer.BYTES; index++) {
+            remainder = (remainder >>> Byte.SIZE) ^ BYTE_REMAINDERS[remainder & (DIGIT_COUNT - 1)];
+        }
+        return (int) (product >>> Integer.SIZE) ^ remainder;
+    }
+
+    /** Multiplies every fourth bit of each 32-bit factor at a time. At most 8 terms add up, so carries stay in the bits between. */
+    private static long multiplyWithoutCarries(long left, long right) {
+        long product = 0;
+        for (int productShift = 0; productShift < 4; productShift++) {
+            long terms = 0;
+            for (int leftShift = 0; leftShift < 4; leftShift++) {
+                int rightShift = (productShift - leftShift) & 3;
+                terms ^= (left & (EVERY_FOURTH_BIT << leftShift)) * (right & (EVERY_FOURTH_BIT << rightShift));
+            }
+            product |= terms & (EVERY_FOURTH_BIT << productShift);
         }
         return product;
     }

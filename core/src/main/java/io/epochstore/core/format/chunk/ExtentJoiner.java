@@ -3,6 +3,7 @@ package io.epochstore.core.format.chunk;
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochstore.core.format.chunk.ChunkExtent.BLOCK_BYTES;
 
+import io.epochstore.core.format.layout.Checksums;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -38,6 +39,31 @@ public final class ExtentJoiner {
         var _ = addInput(bytes);
     }
 
+    /** Borrows the next input. Calls of {@link #addKnownPart} must cover it before another input is added. */
+    public void startKnownInput(ByteBuf bytes) {
+        slices.add(bytes);
+    }
+
+    /**
+     * Adds the next {@code partLength} bytes, which start {@code partPosition} bytes into the latest input and have the checksum
+     * {@code crc32c}. Only bytes before the last block boundary within them are read.
+     */
+    public void addKnownPart(int partPosition, int partLength, int crc32c) {
+        ByteBuf input = slices.getLast();
+        int endPosition = position + partLength;
+        int readCrc32c = 0;
+        for (int index = input.readerIndex() + partPosition;
+                position / BLOCK_BYTES < (endPosition - 1) / BLOCK_BYTES; ) {
+            int pieceLength = BLOCK_BYTES - position % BLOCK_BYTES;
+            int pieceCrc32c = Checksums.computeCrc32c(input, index, pieceLength);
+            readCrc32c = CombinedChecksum.combineCrc32cs(readCrc32c, pieceCrc32c, pieceLength);
+            addPiece(pieceCrc32c, pieceLength);
+            index += pieceLength;
+        }
+        // Addition is its own inverse, so this removes the bytes that were read from the checksum of the whole part.
+        addPiece(CombinedChecksum.combineCrc32cs(readCrc32c, crc32c, endPosition - position), endPosition - position);
+    }
+
     /** Returns the extent, once the inputs cover it. */
     public ExtentContent finishExtent() {
         checkState(position == length, "the inputs have %s bytes, expected %s", position, length);
@@ -56,18 +82,22 @@ public final class ExtentJoiner {
                         BLOCK_BYTES - Math.max(inputPosition % BLOCK_BYTES, position % BLOCK_BYTES));
                 checksum.reset();
                 checksum.update(bytes.limit(bytes.position() + pieceLength));
-                extendBlock(inputCrc32cs, inputPosition / BLOCK_BYTES, pieceLength);
-                extendBlock(blockCrc32cs, position / BLOCK_BYTES, pieceLength);
+                extendBlock(inputCrc32cs, inputPosition, (int) checksum.getValue(), pieceLength);
+                addPiece((int) checksum.getValue(), pieceLength);
                 inputPosition += pieceLength;
-                position += pieceLength;
             }
         }
         slices.add(input);
         return inputCrc32cs;
     }
 
-    private void extendBlock(int[] crc32cs, int blockIndex, int pieceLength) {
-        crc32cs[blockIndex] =
-                CombinedChecksum.combineCrc32cs(crc32cs[blockIndex], (int) checksum.getValue(), pieceLength);
+    private void addPiece(int pieceCrc32c, int pieceLength) {
+        extendBlock(blockCrc32cs, position, pieceCrc32c, pieceLength);
+        position += pieceLength;
+    }
+
+    private static void extendBlock(int[] crc32cs, int piecePosition, int pieceCrc32c, int pieceLength) {
+        int blockIndex = piecePosition / BLOCK_BYTES;
+        crc32cs[blockIndex] = CombinedChecksum.combineCrc32cs(crc32cs[blockIndex], pieceCrc32c, pieceLength);
     }
 }

@@ -315,7 +315,7 @@ public final class EpochLog implements AutoCloseable {
 
     private void writeCopy(PendingChunk pending, int index) {
         renewLeaseIfDue(index);
-        ByteBuf content = pending.chunk.bytes().retainedDuplicate();
+        ByteBuf content = pending.chunk.retainContent();
         Futures.addCallback(
                 RequestTag.callDeferrable(() -> SlotWriter.writeSlotAsync(
                                 selectStore(pending.requests), getCopy(pending, index), content, scheduler))

@@ -33,6 +33,8 @@ public final class LogHeader {
     /** The decoded key and value of an attribute, besides the bytes of the value. */
     private static final int ATTRIBUTE_BYTES = 64;
 
+    private static final int MIN_COMBINED_APPEND_BYTES = 1024;
+
     private final LogKey key;
     private final String formattedKey;
     private final byte[] body;
@@ -213,6 +215,11 @@ public final class LogHeader {
         return sizeBytes() - payloadPositions[0];
     }
 
+    /** Returns whether combining the checksums of the appends costs less than reading their payloads. */
+    public boolean hasLargeAppends() {
+        return appendCount > 0 && getPayloadBytes() / appendCount >= MIN_COMBINED_APPEND_BYTES;
+    }
+
     /** Returns the operations other than appends, in the order of {@link #segments()}. */
     public List<LogOperation> getControlOperations() {
         return controlOperations;
@@ -265,10 +272,26 @@ public final class LogHeader {
     }
 
     void decodeOperations(int index, Consumer<LogOperation> action) {
-        var reader = new BinaryReader(formattedKey, body, bodyPositions[index], body.length - bodyPositions[index]);
+        BinaryReader reader = readGroup(index);
         for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
             action.accept(LogCodec.readOperation(reader, segmentIds[index]));
         }
+    }
+
+    /** Passes the appends of the segment at {@code index} to {@code visitor} in commit order, and creates no object for them. */
+    void visitAppends(int index, AppendVisitor visitor) {
+        BinaryReader reader = readGroup(index);
+        for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+            if (LogCodec.trySkipToAppendOffset(reader)) {
+                visitor.visitAppend(reader.readVarLong(), reader.readVarInt(), reader.readInt());
+            } else {
+                var _ = LogCodec.readOperation(reader, segmentIds[index]);
+            }
+        }
+    }
+
+    private BinaryReader readGroup(int index) {
+        return new BinaryReader(formattedKey, body, bodyPositions[index], body.length - bodyPositions[index]);
     }
 
     @Override

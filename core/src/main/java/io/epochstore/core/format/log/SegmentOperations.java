@@ -28,6 +28,15 @@ public record SegmentOperations(
         header.decodeOperations(index, action);
     }
 
+    /** Visits the appends within the payloads of this part, in commit order. */
+    public void visitAppends(AppendVisitor visitor) {
+        header.visitAppends(index, (offset, length, crc32c) -> {
+            if (offset >= startOffset && offset < getEndOffset()) {
+                visitor.visitAppend(offset, length, crc32c);
+            }
+        });
+    }
+
     /** Returns the operations other than appends, in commit order. */
     public List<LogOperation> getControlOperations() {
         return header.sliceControlOperations(index);

@@ -6,6 +6,7 @@ import io.epochstore.core.api.MemoryBudget;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.chunk.CompressionBuffers;
 import io.epochstore.core.format.chunk.ExtentContent;
+import io.epochstore.core.format.chunk.ExtentJoiner;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.UnreadableRangeException;
@@ -174,9 +175,9 @@ final class LogContents implements AutoCloseable {
         ByteBuf copies = tryAllocateCopies(runs);
         List<ExtentContent> extents = new ArrayList<>(runs.size());
         for (SegmentRun run : runs) {
-            List<ByteBuf> slices = copies != null && isFragmented(run) ? List.of(copyRun(run, copies)) : sliceRun(run);
-            ExtentContent raw =
-                    ExtentContent.encodeBytes(run.getSegmentId(), run.getStart().offset(), slices);
+            ExtentContent raw = copies != null && isFragmented(run)
+                    ? encodeSlices(run, List.of(copyRun(run, copies)))
+                    : encodeInPlace(run);
             DirectRun direct = directRunsByStart.get(run.getStart());
             extents.add(
                     direct == null
@@ -188,6 +189,24 @@ final class LogContents implements AutoCloseable {
                                             run.getTimeSpanMillis()));
         }
         return extents;
+    }
+
+    private static ExtentContent encodeSlices(SegmentRun run, List<ByteBuf> slices) {
+        return ExtentContent.encodeBytes(run.getSegmentId(), run.getStart().offset(), slices);
+    }
+
+    /** The payloads have long left the processor's cache, so the checksums of large appends replace most of a pass over them. */
+    private ExtentContent encodeInPlace(SegmentRun run) {
+        if (!run.getSections().getFirst().header().hasLargeAppends()) {
+            return encodeSlices(run, sliceRun(run));
+        }
+        var joiner = new ExtentJoiner(run.getSegmentId(), run.getStart().offset(), run.getLength());
+        for (SegmentOperations section : run.getSections()) {
+            joiner.startKnownInput(getChunk(section).slicePayload(section));
+            section.visitAppends((offset, length, crc32c) ->
+                    joiner.addKnownPart((int) (offset - section.startOffset()), length, crc32c));
+        }
+        return joiner.finishExtent();
     }
 
     /** Fragmented runs are copied only if the budget has room: waiting for it while holding inherited chunks could deadlock. */

@@ -16,11 +16,13 @@ import io.epochstore.core.format.layout.IncompatibleStoreException;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.layout.Slot;
 import io.epochstore.core.format.log.LogOperation.AppendData;
+import io.epochstore.objectstore.ChecksummedBuffer;
 import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.simulator.TrackingAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -61,6 +63,44 @@ class LogFormatTest {
         assertThat(ByteBufUtil.getBytes(actual)).isEqualTo(Arrays.copyOfRange(expected, from, from + length));
         assertThat(actual.refCnt()).isOne();
         assertThat(header.findSegment(6)).isEmpty();
+    }
+
+    @Property(tries = 50, seed = "1")
+    void putOfLargeAppendsHasTheChecksumOfTheWholeChunk(
+            @ForAll @Size(min = 1, max = 20) List<@IntRange(min = 1024, max = 100_000) Integer> lengths,
+            @ForAll Random random) {
+        var batch = new LogBatch();
+        long[] offsets = new long[3];
+        for (int length : lengths) {
+            int index = random.nextInt(offsets.length);
+            byte[] payload = new byte[length];
+            random.nextBytes(payload);
+            addAppend(batch, 1 + index, offsets[index], payload);
+            batch.add(new LogOperation.TruncateSegment(1 + random.nextInt(4), 0));
+            offsets[index] += length;
+        }
+
+        try (LogChunk chunk = batch.assembleChunk(CLUSTER_ID, KEY, KEY.offset(), 1234, new TrackingAllocator())) {
+            var content = (ChecksummedBuffer) chunk.retainContent();
+            assertThat(ByteBufUtil.getBytes(content)).isEqualTo(ByteBufUtil.getBytes(chunk.bytes()));
+            assertThat(content.getCrc32c()).isEqualTo(Checksums.computeCrc32c(content, 0, content.readableBytes()));
+            content.release();
+            assertThat(chunk.bytes().refCnt()).isOne();
+        }
+    }
+
+    @Test
+    void partOfASectionVisitsOnlyItsOwnAppends() {
+        var batch = new LogBatch();
+        IntStream.range(0, 4).forEach(index -> addAppend(batch, 1, 10L * index, new byte[10]));
+        SegmentOperations whole =
+                readHeader(openReader(encodeBatch(batch))).segments().getFirst();
+        var part = new SegmentOperations(whole.header(), whole.index(), 1, 10, whole.getPosition(10), 20);
+
+        List<Long> offsets = new ArrayList<>();
+        part.visitAppends((offset, _, _) -> offsets.add(offset));
+
+        assertThat(offsets).containsExactly(10L, 20L);
     }
 
     @Property(tries = 200)
