@@ -17,6 +17,9 @@ final class UploadQueue {
     /** Other traffic on the link can make an equal bucket slower than its peers were, by up to this factor. */
     private static final double RATE_TOLERANCE = 2;
 
+    /** The part of an upload's duration on S3 Standard that does not depend on its size. */
+    private static final long BASE_LATENCY_NANOS = 50_000_000;
+
     @GuardedBy("this")
     private long queuedBytes;
 
@@ -46,6 +49,15 @@ final class UploadQueue {
 
     @GuardedBy("this")
     private double measuredBytes;
+
+    /** How the duration of an upload relates to the time that the bucket needs for it. */
+    enum Accuracy {
+        EXACT,
+        /** The upload was cancelled. */
+        LOWER_BOUND,
+        /** The upload was paced. */
+        UPPER_BOUND
+    }
 
     /**
      * The uploads in flight at an instant.
@@ -83,15 +95,18 @@ final class UploadQueue {
         backlogBytes += sizeBytes > MAX_CONNECTION_BYTES ? 0 : sizeBytes;
     }
 
-    /**
-     * Ends an upload that shared the link with {@code load}, which includes it.
-     *
-     * @param isComplete false for a cancelled upload, whose {@code elapsedNanos} are only a lower bound
-     */
-    synchronized void endUpload(int sizeBytes, Load load, long elapsedNanos, boolean isComplete) {
+    /** Ends an upload that shared the link with {@code load}, which includes it. */
+    synchronized void endUpload(int sizeBytes, Load load, long elapsedNanos, Accuracy accuracy) {
         removeUpload(sizeBytes);
-        if (isLarge(sizeBytes) && (isComplete || elapsedNanos * measuredBytes > measuredNanos * load.sizeBytes())) {
-            measuredNanos = measuredNanos / 2 + elapsedNanos;
+        long transferNanos = elapsedNanos - Math.min(elapsedNanos / 2, BASE_LATENCY_NANOS);
+        boolean isSlower = transferNanos * measuredBytes > measuredNanos * load.sizeBytes();
+        boolean isInformative = switch (accuracy) {
+            case EXACT -> true;
+            case LOWER_BOUND -> isSlower;
+            case UPPER_BOUND -> !isSlower;
+        };
+        if (isLarge(sizeBytes) && isInformative) {
+            measuredNanos = measuredNanos / 2 + transferNanos;
             measuredBytes = measuredBytes / 2 + load.sizeBytes();
         }
     }

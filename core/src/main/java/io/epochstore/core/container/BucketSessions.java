@@ -65,9 +65,10 @@ final class BucketSessions implements StallDetector {
         holdsLastLogCopy = condition;
     }
 
-    /** Promotes checkpoints while appends are about to wait for them. Confined to the container's executor. */
-    void updatePromotion(double liveLogFraction, MemoryBudget appendBudget) {
-        boolean promoted = liveLogFraction > PROMOTION_LOG_FRACTION
+    /** Promotes checkpoints while appends are about to wait for them, or {@code isHandoffWaiting}. Confined to the container's executor. */
+    void updatePromotion(double liveLogFraction, MemoryBudget appendBudget, boolean isHandoffWaiting) {
+        boolean promoted = isHandoffWaiting
+                || liveLogFraction > PROMOTION_LOG_FRACTION
                 || appendBudget.getFreeBytes() < PROMOTION_FREE_FRACTION * appendBudget.getEffectiveCapacityBytes();
         synchronized (this) {
             if (checkpointsPromoted == promoted) {

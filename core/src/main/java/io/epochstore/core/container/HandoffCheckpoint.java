@@ -79,6 +79,10 @@ final class HandoffCheckpoint {
         return wait;
     }
 
+    boolean isWaiting() {
+        return !waits.isEmpty() && !waits.getLast().isDone();
+    }
+
     /** Call it periodically. A container whose checkpoints stall must still move, once a read has shown that its log is stored. */
     void reviewWaits() {
         waits.removeIf(CompletableFuture::isDone);

@@ -148,6 +148,32 @@ class MonitoredBucketsTest {
         });
     }
 
+    /** Each bucket accepts 6 MB/s, and the log sends 8 MB/s to one of them. */
+    @Test
+    void pacedUploadsOfThePeersExplainTheQueueOfALog() {
+        runScenario(4, fixture -> {
+            MonitoredBuckets buckets = fixture.startNode();
+            fixture.getStore("format1")
+                    .setLatencyModel(
+                            request -> request.key().startsWith("pack") ? Duration.ofSeconds(4) : FAST_LATENCY);
+            var _ = new UploadPacing(Duration.ofSeconds(4), 1, _ -> 0).applyTo(() -> {
+                startPack(fixture, buckets, 1);
+                return 0;
+            });
+            fixture.runTicks(buckets, 5);
+
+            Duration startTime = fixture.getElapsedTime();
+            fixture.getStore("format2")
+                    .setLatencyModel(_ -> FAST_LATENCY.plus(
+                            fixture.getElapsedTime().minus(startTime).dividedBy(3)));
+            ByteBuf logChunk = Unpooled.wrappedBuffer(new byte[1_600_000]);
+            fixture.runTicks(buckets, 10, () -> {
+                var _ = buckets.getStore().createAsync("log.b2", logChunk, fixture.scheduler);
+                assertThat(buckets.isHealthy(2)).isTrue();
+            });
+        });
+    }
+
     @Test
     void shortDelayOfTheNodeMakesNoSeldomUsedBucketSlow() {
         runScenario(MANY_BUCKETS, fixture -> {

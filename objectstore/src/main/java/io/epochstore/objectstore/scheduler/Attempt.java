@@ -8,7 +8,7 @@ import io.epochstore.objectstore.http.UploadPacing;
  *
  * @param requestClass the class that is charged for it
  * @param probesFirst see {@link HedgePolicy#needsProbe}
- * @param pacing see {@link LinkMonitor#choosePacing}
+ * @param pacing see {@link UploadPacer#choosePacing}
  */
 record Attempt<T>(
         Request<T> request,

@@ -61,7 +61,7 @@ final class DeferralPolicy {
             logLatency.addSample(latencyNanos);
         } else if (isDeferrableRead(request)) {
             readLatency.addSample(latencyNanos);
-        } else if (isBackground(request)) {
+        } else if (isBackground(request) && !attempt.pacing().isEnabled()) {
             backgroundLatency.addSample(latencyNanos);
         }
     }

@@ -91,7 +91,7 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
         return super.cancel(mayInterruptIfRunning);
     }
 
-    /** Returns the class in which the next attempt competes. */
+    /** Returns the class in which the next attempt competes. Needs no lock. */
     final RequestClass getEffectiveClass() {
         return session.promotedClasses.contains(tag.requestClass()) ? RequestClass.PROMOTED : tag.requestClass();
     }

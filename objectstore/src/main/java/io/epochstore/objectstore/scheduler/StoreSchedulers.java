@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 
-/** A node's scheduler for each bucket. Each has its own connections, so a stalled bucket delays no other. They share the node's link, and with it one {@link TransferLimit} and one {@link LinkMonitor}. Thread-safe. */
+/** A node's scheduler for each bucket. Each has its own connections, so a stalled bucket delays no other. They share one {@link NodeLink}. Thread-safe. */
 public final class StoreSchedulers {
     /** Further buckets add connections, since a smaller part would slow a takeover. */
     private static final int MAX_PART_COUNT = 8;
@@ -15,8 +15,7 @@ public final class StoreSchedulers {
     private final IntFunction<? extends ObjectStore> buckets;
     private final Environment environment;
     private final SchedulerSettings settings;
-    private final TransferLimit transfers;
-    private final LinkMonitor link;
+    private final NodeLink link;
     private final Map<Integer, StoreScheduler> schedulers = new ConcurrentHashMap<>();
 
     /** See {@link StoreScheduler#StoreScheduler}. {@code buckets} returns a bucket by its index, without blocking. */
@@ -25,20 +24,14 @@ public final class StoreSchedulers {
         this.buckets = buckets;
         this.environment = environment;
         this.settings = settings;
-        this.transfers = new TransferLimit(environment.clock().nanoTime());
-        this.link = new LinkMonitor(environment.clock());
+        this.link = NodeLink.create(environment.clock());
     }
 
     public StoreScheduler getScheduler(int bucketIndex) {
         return schedulers.computeIfAbsent(
                 bucketIndex,
                 index -> new StoreScheduler(
-                        buckets.apply(index),
-                        environment,
-                        this::getMaxConnections,
-                        settings.hedgeDelay(),
-                        transfers,
-                        link));
+                        buckets.apply(index), environment, this::getMaxConnections, settings.hedgeDelay(), link));
     }
 
     /** Returns the load of each bucket that has been used. */

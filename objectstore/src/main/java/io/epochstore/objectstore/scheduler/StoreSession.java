@@ -1,6 +1,7 @@
 package io.epochstore.objectstore.scheduler;
 
 import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
 import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.CreateResult;
@@ -16,7 +17,6 @@ import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.TaskScope;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -46,7 +46,7 @@ public final class StoreSession extends ForwardingObjectStore {
 
     // Changed only under the scheduler's lock.
     final Set<Request<?>> requests = new LinkedHashSet<>();
-    final Set<RequestClass> promotedClasses = EnumSet.noneOf(RequestClass.class);
+    volatile ImmutableSet<RequestClass> promotedClasses = ImmutableSet.of();
     final Multiset<RequestClass> inFlight = EnumMultiset.create(RequestClass.class);
     boolean hasPermit;
     long answeredLogPutCount;

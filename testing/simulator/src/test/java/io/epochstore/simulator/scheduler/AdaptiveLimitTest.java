@@ -88,6 +88,22 @@ class AdaptiveLimitTest {
     }
 
     @Test
+    void largeHedgesContinueOnAFaultyStoreAfterAQueue() {
+        runScenario(SEED, cluster -> {
+            cluster.bytesPerMilliPerContainer = 2000;
+            cluster.measureSeconds(3);
+            cluster.bucket.slowFraction = 1;
+            cluster.measureSeconds(1);
+            cluster.bucket.errorFraction = 0.15;
+            cluster.bucket.slowFraction = 0.1;
+            cluster.bucket.slowMultiple = 50;
+            cluster.measureSeconds(5);
+
+            assertThat(cluster.measureSeconds(15).p99Millis()).isLessThan(700);
+        });
+    }
+
+    @Test
     void readersYieldToAppendsOnASaturatedLink() {
         runScenario(SEED, cluster -> {
             cluster.bytesPerMilliPerContainer = 300;
