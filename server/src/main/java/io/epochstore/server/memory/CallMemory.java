@@ -55,7 +55,7 @@ public final class CallMemory {
 
     /** Charges {@code bytes} until the call ends, and returns false if they are refused. */
     public synchronized boolean tryChargeState(long bytes) {
-        if (closed || !getStateAccount().tryCharge(bytes)) {
+        if (closed || !getStateAccount().tryChargeRestorable(bytes)) {
             return false;
         }
         stateBytes += bytes;

@@ -304,6 +304,24 @@ public final class EvictingBudget {
             }
         }
 
+        /**
+         * Like {@link #tryCharge}, for state that an evicted client restores at once. Clients that exceed the budget together would evict
+         * each other in turn, so a large account evicts only one that has over half of the budget, and only until it has an eighth.
+         */
+        boolean tryChargeRestorable(long bytes) {
+            long capacityBytes = memory.getCapacityBytes();
+            if (isSmall(chargedBytes + bytes)) {
+                return tryCharge(bytes);
+            }
+            if (tryChargeWithoutEviction(bytes, /* leavesHeadroom= */ false)) {
+                return true;
+            }
+            Account largest = chargedBytes + bytes <= capacityBytes / RESERVE_DIVISOR
+                    ? findLargestStalledAccount(/* skipWaiting= */ false)
+                    : null;
+            return largest != null && largest.chargedBytes > capacityBytes / 2 && tryCharge(bytes);
+        }
+
         /** Charges or releases the difference to {@code totalBytes}. Must not run concurrently with another charge. */
         public boolean tryResize(long totalBytes) {
             long missingBytes = totalBytes - chargedBytes;

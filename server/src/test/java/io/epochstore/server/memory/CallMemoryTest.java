@@ -1,0 +1,48 @@
+package io.epochstore.server.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The state of subscription streams in the budget for calls of a default node. */
+class CallMemoryTest {
+    private static final int SUBSCRIPTION_BYTES = 384;
+
+    private final ListenerBudgets budgets = ListenerBudgets.create(() -> 0);
+    private final List<String> evictedNames = new ArrayList<>();
+
+    /** Opens a stream on its own connection, and returns how many of {@code count} subscriptions are admitted. */
+    private int subscribe(String name, int count) {
+        var connection = new ConnectionMemory(budgets, () -> evictedNames.add(name));
+        CallMemory call = connection.tryOpenCall(2048, _ -> {}).orElseThrow();
+        assertThat(call.tryAuthorize()).isTrue();
+        int admittedCount = 0;
+        while (admittedCount < count && call.tryChargeState(SUBSCRIPTION_BYTES)) {
+            admittedCount++;
+        }
+        return admittedCount;
+    }
+
+    @Test
+    void clientsThatExceedTheBudgetTogetherDoNotEvictEachOther() {
+        for (int index = 0; index < 3; index++) {
+            assertThat(subscribe("early", 50_000)).isEqualTo(50_000);
+        }
+
+        assertThat(subscribe("late", 50_000)).isBetween(20_000, 49_999);
+        assertThat(subscribe("small", 500)).isEqualTo(500);
+        assertThat(evictedNames).isEmpty();
+    }
+
+    @Test
+    void streamWithMostOfTheBudgetYieldsToASmallerOne() {
+        assertThat(subscribe("largest", 120_000)).isEqualTo(120_000);
+        assertThat(subscribe("second", 120_000)).isLessThan(120_000);
+        assertThat(evictedNames).isEmpty();
+
+        assertThat(subscribe("third", 10_000)).isEqualTo(10_000);
+        assertThat(evictedNames).containsExactly("largest");
+    }
+}
