@@ -7,4 +7,4 @@
   for up to 300 ms more without a reservation. If 512 KiB arrive, it may use the rest.
 - **Rejected.** Evicting the slow uploads, the earlier rule, failed 33 of 60. Taking a reservation back frees nothing after the first eighth, since the buffer has then grown to its full size.
 - **Remains.** A gRPC request above 8 MiB still waits, because its speed is not measured. Uploads of falling sizes, or ones that turn slow after 512 KiB, can fill the rest too.
-- **Tests.** `FrameConnectionTest.slowUploadsThatFillTheBudgetDelayNoRequestOnAFastLink`.
+- **Tests.** `FrameConnectionTest.slowUploadsThatFillTheBudgetDelayNoRequestOnAFastLink`, in simulated time. `ListenerMemoryTest.appendEvictsClientsThatStoppedWithinTheirRequests` now fills the budget with 39 requests instead of 40.

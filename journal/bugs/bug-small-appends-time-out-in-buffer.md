@@ -22,6 +22,15 @@ The wrong guess was that silence means an outage. This node stalls for 10 to 60 
 **Fix.** The second `BacklogLimit` separates the three cases that the first confused. A burst only delays callers that can wait, while acknowledgements double the limit. A silence of 2 s lifts the limit, and what
 was buffered stays permitted while it drains. `tryAppend` is refused, and silence lifts nothing, only after the container has been measured to be saturated. The reviewer's bursts and stalls are now tests, without a refusal.
 
+One writer called `append` in a loop, over a link of 10 Mbit/s to a real node, with a request timeout of 30 s. Single runs:
+
+| Appends | Before | After |
+|---|---|---|
+| 600 of 100 kB | 246 failed | None failed; the slowest took 8.9 s, and all 51 s |
+| 250,000 of 200 bytes | 106,787 failed | None failed; the slowest took 8.0 s, and all 58 s |
+
+On loopback, 150 appends of 1 MB took 1.7, 1.8 and 2.1 s before, and 2.0, 1.9 and 1.8 s after, in alternating runs. The load of 600,000 segments was not repeated.
+
 **Cost.** A blocking burst above 8 MiB waits for a few round trips, or for 2 s if its container is down.
 
 **Remains.** The limit needs a measurement. A burst of `tryAppend` within the first 2 s, or a stall of a container that was keeping up, can still buffer more than the container then completes. Appends that

@@ -35,4 +35,4 @@ was never replaced because it still delivered something.
 
 ## Cost
 
-A writer whose backlog takes longer than the timeout now fails although it progresses, as it always did below 4,096 appends. So does a `read` that is too large for its link.
+A `read` that is too large for its link fails although it progresses. So did a writer whose backlog took longer than the timeout, until the client [limited that backlog](../bugs/bug-small-appends-time-out-in-buffer.md).
