@@ -158,6 +158,21 @@ class FaultInjectionTest {
     }
 
     @Test
+    void concurrentBodiesShareTheLowestBandwidthLimit() {
+        control.addFault(FaultRule.of(new FaultAction.LimitBandwidth(1e9)));
+        control.addFault(FaultRule.of(new FaultAction.LimitBandwidth(1e6)));
+        String content = "x".repeat(100_000);
+        long startNanos = System.nanoTime();
+
+        var concurrentPut = fixture.startRequest("PUT", "/data/first", content);
+        assertThat(fixture.putObject("second", content)).isEqualTo(200);
+        assertThat(concurrentPut.join().statusCode()).isEqualTo(200);
+        assertThat(fixture.getObject("first").body()).isEqualTo(content);
+
+        assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(300_000_000L);
+    }
+
+    @Test
     void recordsTrafficAndEvents() {
         fixture.putObject("key", "12345");
         fixture.getObject("key", "Range", "bytes=0-1");

@@ -13,6 +13,7 @@ import java.util.List;
     @JsonSubTypes.Type(value = FaultAction.Throttle.class, name = "throttle"),
     @JsonSubTypes.Type(value = FaultAction.FailKeyDeletion.class, name = "fail-key-deletion"),
     @JsonSubTypes.Type(value = FaultAction.SlowDown.class, name = "slow-down"),
+    @JsonSubTypes.Type(value = FaultAction.LimitBandwidth.class, name = "limit-bandwidth"),
     @JsonSubTypes.Type(value = FaultAction.LoseResponse.class, name = "lose-response"),
     @JsonSubTypes.Type(value = FaultAction.Drop.class, name = "drop"),
     @JsonSubTypes.Type(value = FaultAction.Hold.class, name = "hold"),
@@ -49,6 +50,13 @@ public sealed interface FaultAction {
     record SlowDown(double multiplier) implements FaultAction {
         public SlowDown {
             checkArgument(multiplier > 0, "multiplier %s is not positive", multiplier);
+        }
+    }
+
+    /** The bodies of the selected requests and their responses share {@code bytesPerSecond} equally. Only the lowest limit applies. */
+    record LimitBandwidth(double bytesPerSecond) implements FaultAction {
+        public LimitBandwidth {
+            checkArgument(bytesPerSecond >= 1, "bytesPerSecond %s is below 1", bytesPerSecond);
         }
     }
 

@@ -7,6 +7,7 @@ import io.epochstore.emulator.injection.FaultInjector;
 import io.epochstore.emulator.injection.LatencyInjector;
 import io.epochstore.emulator.injection.RequestFaults;
 import io.epochstore.emulator.injection.RequestLatency;
+import io.epochstore.emulator.injection.SharedLink;
 import io.epochstore.emulator.s3.Request;
 import io.epochstore.emulator.s3.RequestHead;
 import io.epochstore.emulator.s3.Response;
@@ -111,6 +112,11 @@ public final class RequestProcessor {
                 .sampleLatency(head.getOperation(), uploadBytes, service.isVirtual(head))
                 .multiplyBy(faults.getLatencyMultiplier());
         long serviceStartNanos = exchange.getFirstByteNanos() + latency.getTransferNanos(uploadBytes);
+        Optional<SharedLink> link = faults.findLink();
+        if (link.isPresent()) {
+            long arrivalNanos = exchange.getLastByteNanos() - exchange.getFirstByteNanos();
+            serviceStartNanos = Math.max(serviceStartNanos, link.get().awaitTransfer(uploadBytes, arrivalNanos));
+        }
         if (faults.hasAction(FaultAction.Hold.class)) {
             faults.getRemoval(FaultAction.Hold.class).get();
             serviceStartNanos = System.nanoTime();
@@ -138,6 +144,9 @@ public final class RequestProcessor {
             // A client that uploads more slowly than the model does not make the emulator late.
             long nowNanos = System.nanoTime();
             counters.recordResponse(Math.min(nowNanos - responseNanos, nowNanos - exchange.getLastByteNanos()));
+            if (link.isPresent()) {
+                link.get().awaitTransfer(bodyBytes, /* spreadNanos= */ 0);
+            }
             writer.sendBody(response, bodyBytes, responseNanos);
         }
     }

@@ -5,6 +5,7 @@ import io.epochstore.emulator.control.FaultAction;
 import io.epochstore.emulator.control.FaultRule;
 import io.epochstore.emulator.control.Operation;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -16,6 +17,7 @@ final class InstalledRule {
     private final FaultRule rule;
     private final Predicate<String> keyPredicate;
     private final @Nullable RateLimiter rateLimiter;
+    private final Optional<SharedLink> link;
     private final Random random;
     private final CompletableFuture<Void> removal = new CompletableFuture<>();
     private long matchCount;
@@ -27,11 +29,18 @@ final class InstalledRule {
         rateLimiter = rule.action() instanceof FaultAction.Throttle throttle
                 ? RateLimiter.create(throttle.requestsPerSecond())
                 : null;
+        link = rule.action() instanceof FaultAction.LimitBandwidth(double bytesPerSecond)
+                ? Optional.of(new SharedLink(bytesPerSecond))
+                : Optional.empty();
         random = new Random(seed);
     }
 
     FaultAction getAction() {
         return rule.action();
+    }
+
+    Optional<SharedLink> getLink() {
+        return link;
     }
 
     /** Returns the future that the injector completes when it removes this rule. */

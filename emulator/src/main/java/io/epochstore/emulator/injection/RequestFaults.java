@@ -1,6 +1,7 @@
 package io.epochstore.emulator.injection;
 
 import io.epochstore.emulator.control.FaultAction;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,13 @@ public final class RequestFaults {
             }
         }
         return product;
+    }
+
+    /** Returns the slowest link of the selecting rules, if any limits the bandwidth. */
+    public Optional<SharedLink> findLink() {
+        return rules.stream()
+                .flatMap(rule -> rule.getLink().stream())
+                .min(Comparator.comparingDouble(SharedLink::getBytesPerSecond));
     }
 
     /** Returns the HTTP status with which to refuse the request, if any. */

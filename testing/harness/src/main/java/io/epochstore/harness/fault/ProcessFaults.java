@@ -19,8 +19,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import java.util.stream.IntStream;
 
 /** The faults that need control of the processes of a {@link LocalCluster}. */
@@ -30,6 +32,11 @@ final class ProcessFaults {
     private static final Duration ROUTE_POLL_INTERVAL = Duration.ofMillis(10);
     /** A successor is killed at a random time up to about one takeover after its assignment. */
     private static final int MAX_KILL_DELAY_MILLIS = 600;
+
+    private static final double SLOWDOWN_PERIOD_SECONDS = 1;
+
+    /** The periods are random, so that none of a node's timers stays in phase with them. */
+    private static final double MEAN_CPU_STEAL_PERIOD_SECONDS = 0.1;
 
     private final FaultContext context;
     private final LocalCluster cluster;
@@ -49,7 +56,8 @@ final class ProcessFaults {
         switch (fault.type()) {
             case KILL -> startOnNodes(fault, node -> runFault(fault, node, node::kill, node::start));
             case PAUSE -> startOnNodes(fault, node -> runFault(fault, node, node::pause, node::resume));
-            case NODE_SLOWDOWN -> startOnNodes(fault, node -> slowDownNode(fault, node));
+            case NODE_SLOWDOWN -> startOnNodes(fault, node -> slowDownNode(fault, node, () -> SLOWDOWN_PERIOD_SECONDS));
+            case UNEVEN_NODES -> throttleNodes(fault);
             case ISOLATE_FROM_PEERS ->
                 startOnNodes(fault, node -> runFault(fault, node, node::isolateFromPeers, node::reconnectToPeers));
             case ZONE_OUTAGE -> isolateZones(fault);
@@ -87,17 +95,46 @@ final class ProcessFaults {
         }
     }
 
-    /** Stops {@code node} for the first {@code fraction} of each second of {@code fault}. */
-    private void slowDownNode(Fault fault, LocalNode node) throws InterruptedException {
+    /** Stops {@code node} for the first {@code fraction} of each period of {@code fault}. */
+    private void slowDownNode(Fault fault, LocalNode node, DoubleSupplier periodsSeconds) throws InterruptedException {
         try (var _ = startFault(fault, node)) {
             long startMicros = RunClock.readMicros();
-            for (int second = 0; second < fault.durationSeconds() && !context.isWindowOver(); second++) {
+            double elapsedSeconds = 0;
+            while (elapsedSeconds < fault.durationSeconds() && !context.isWindowOver()) {
+                double periodSeconds = periodsSeconds.getAsDouble();
                 node.pause();
-                RunClock.sleepUntil(startMicros + RunClock.toMicros(second + fault.fraction()));
+                RunClock.sleepUntil(startMicros + RunClock.toMicros(elapsedSeconds + fault.fraction() * periodSeconds));
                 node.resume();
-                RunClock.sleepUntil(startMicros + RunClock.toMicros(second + 1));
+                elapsedSeconds += periodSeconds;
+                RunClock.sleepUntil(startMicros + RunClock.toMicros(elapsedSeconds));
             }
         }
+    }
+
+    /** Limits every node's link to the store, and takes {@code fraction} of that link and of the CPU time from some nodes. */
+    private void throttleNodes(Fault fault) throws InterruptedException {
+        try (var _ = limitBandwidth(cluster.getNodes(), fault.multiplier())) {
+            startOnNodes(fault, node -> {
+                try (var _ = limitBandwidth(List.of(node), (1 - fault.fraction()) * fault.multiplier())) {
+                    RandomGenerator random = Seeds.createRandom(context.workload().seed(), node.getId());
+                    slowDownNode(fault, node, () -> random.nextDouble(0.5, 1.5) * MEAN_CPU_STEAL_PERIOD_SECONDS);
+                }
+            });
+            context.sleepForDuration(fault);
+        }
+    }
+
+    /** Limits each direction of the link of each of {@code nodes} to {@code multiplier} times a node's mean append rate. */
+    private Emulators.InstalledRules limitBandwidth(List<LocalNode> nodes, double multiplier) {
+        Workload workload = context.workload();
+        double bytesPerSecond = multiplier * workload.rateMBps() * Workload.BYTES_PER_MB / workload.nodes();
+        FaultRule limit =
+                FaultRule.of(new FaultAction.LimitBandwidth(Math.max(1, bytesPerSecond / workload.buckets())));
+        return context.emulators()
+                .installRules(nodes.stream()
+                        .map(node -> limit.withClients(List.of(node.getId())))
+                        .flatMap(rule -> Stream.of(Operation.PUT, Operation.GET).map(rule::withOperations))
+                        .toList());
     }
 
     private void isolateFromStore(Fault fault, LocalNode node) throws InterruptedException {

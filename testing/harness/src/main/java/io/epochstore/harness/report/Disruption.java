@@ -79,7 +79,7 @@ record Disruption(int containerId, Category category, Interval interval, Optiona
         // The cluster must avoid a slow bucket or node, so only the start of such a fault is left out.
         long endMicros = switch (fault.type()) {
             case BUCKET_SLOWDOWN -> startMicros;
-            case NODE_SLOWDOWN -> startMicros + RunClock.toMicros(NODE_SLOWDOWN_SECONDS);
+            case NODE_SLOWDOWN, UNEVEN_NODES -> startMicros + RunClock.toMicros(NODE_SLOWDOWN_SECONDS);
             default ->
                 takeover.map(Takeover::servingMicros).orElse(fault.active().endMicros());
         };

@@ -33,6 +33,10 @@ public record Fault(
             case STORE_SLOWDOWN, BUCKET_SLOWDOWN -> checkPositive("multiplier", multiplier);
             case STORE_ERRORS, STORE_LOST_RESPONSES, MASS_TRUNCATE, WRITER_RECONNECT, NODE_SLOWDOWN ->
                 checkPositive("fraction", fraction);
+            case UNEVEN_NODES -> {
+                checkPositive("fraction", fraction);
+                checkPositive("multiplier", multiplier);
+            }
             default -> {}
         }
         if (!target.isEmpty() && !target.equalsIgnoreCase(HOTTEST)) {

@@ -17,6 +17,7 @@ public enum FaultType {
     ISOLATE_FROM_PEERS(Category.SILENT),
     ZONE_OUTAGE(Category.SILENT),
     NODE_SLOWDOWN(Category.SLOWDOWN),
+    UNEVEN_NODES(Category.SLOWDOWN),
     COORDINATOR_OUTAGE(Category.COORDINATOR),
     STORE_ERRORS(Category.STORE),
     STORE_SLOWDOWN(Category.STORE),
@@ -80,6 +81,7 @@ public enum FaultType {
         return category == Category.STORE
                 || category == Category.BUCKET
                 || this == ISOLATE_FROM_STORE
+                || this == UNEVEN_NODES
                 || this == ZONE_OUTAGE
                 || this == KILL_WITH_DELAYED_WRITES;
     }
