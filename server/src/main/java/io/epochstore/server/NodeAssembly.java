@@ -302,7 +302,7 @@ public final class NodeAssembly {
         @Override
         public boolean onTick(Duration delay, boolean peerSuspectsStore) {
             boolean becameSlow = probes.recordSchedulingDelay(delay);
-            host.onTick(ClusterAgent.TICK_INTERVAL);
+            host.onTick(ClusterAgent.TICK_INTERVAL, delay);
             clients.onTick();
             reads.onTick();
             StoreHealth previous = store.getHealth();

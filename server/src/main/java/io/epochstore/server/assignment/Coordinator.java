@@ -20,7 +20,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -36,8 +35,6 @@ public final class Coordinator implements AutoCloseable {
     public static final int MAX_CONTAINERS = 16_384;
 
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
-    private static final int PING_INTERVAL_TICKS = 4;
-    private static final int STALE_TICKS = 9;
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration COMPLETION_TIMEOUT = Duration.ofSeconds(25);
     private static final int MAX_WRITE_ATTEMPTS = 100;
@@ -51,7 +48,7 @@ public final class Coordinator implements AutoCloseable {
     private final CoalescingTask pollTask;
     private final AtomicBoolean sessionStarted = new AtomicBoolean();
     private final AtomicBoolean viewOutdated = new AtomicBoolean(true);
-    private final AtomicInteger ticksSinceResponse = new AtomicInteger(STALE_TICKS);
+    private final ResponseMonitor responses = new ResponseMonitor();
     private volatile ClusterView view;
     private volatile boolean registrationsWatched;
     private volatile Runnable heartbeatRequestListener = () -> {};
@@ -68,7 +65,7 @@ public final class Coordinator implements AutoCloseable {
         this.executor = session.getRequestExecutor();
         this.pollTask =
                 new CoalescingTask(executor, this::pollServer, defect -> LOG.error("ZooKeeper poll failed", defect));
-        this.positions = new PositionZnodes(session, clusterId, () -> view);
+        this.positions = new PositionZnodes(session, clusterId, () -> view, responses);
         this.znodes = new ClusterZnodes(
                 session,
                 environment.random(),
@@ -128,7 +125,7 @@ public final class Coordinator implements AutoCloseable {
 
     /** Returns whether ZooKeeper has been silent for so long that the view may have missed a failover. */
     public boolean isStale() {
-        return ticksSinceResponse.get() >= STALE_TICKS;
+        return responses.isSilent(isConnected());
     }
 
     /** Calls {@code listener}, which must not block, with each later view in order. */
@@ -240,7 +237,7 @@ public final class Coordinator implements AutoCloseable {
 
     /** Detects a silent connection sooner than the session timeout does, and retries a failed read. */
     public void onTick() {
-        if (ticksSinceResponse.incrementAndGet() % PING_INTERVAL_TICKS == 0) {
+        if (responses.onTick()) {
             pollTask.schedule();
         }
     }
@@ -283,7 +280,7 @@ public final class Coordinator implements AutoCloseable {
         viewOutdated.set(false);
         // An assignment that was restored from an outdated copy must not resume retention.
         ClusterView latest = znodes.readView(view, registrationsWatched).mergeRetentionPause(view.getRetentionPause());
-        ticksSinceResponse.set(0);
+        responses.recordResponse();
         publishView(latest);
         return latest;
     }
@@ -308,8 +305,10 @@ public final class Coordinator implements AutoCloseable {
             throw new CoordinationException("ZooKeeper is unreachable");
         }
         try {
+            Runnable onSuccess = responses.startRequest();
             T result = request.call();
-            ticksSinceResponse.set(0);
+            onSuccess.run();
+            responses.recordResponse();
             return result;
         } catch (Exception failure) {
             znodes.invalidateWatches();

@@ -33,8 +33,10 @@ final class PositionZnodes implements WitnessStore {
     private final ZooKeeperSession session;
     private final String parentPath;
     private final Supplier<ClusterView> views;
+    private final ResponseMonitor responses;
 
-    PositionZnodes(ZooKeeperSession session, String clusterId, Supplier<ClusterView> views) {
+    PositionZnodes(ZooKeeperSession session, String clusterId, Supplier<ClusterView> views, ResponseMonitor responses) {
+        this.responses = responses;
         this.session = session;
         this.parentPath = ZKPaths.makePath(ClusterZnodes.getClusterPath(clusterId), "positions");
         this.views = views;
@@ -63,7 +65,9 @@ final class PositionZnodes implements WitnessStore {
     @Override
     public CompletableFuture<Boolean> compareAndSetAsync(
             List<Register> written, List<Register> checked, Scheduler scheduler) {
+        Runnable onSuccess = responses.startRequest();
         return executeRequest(() -> session.setDataAsync(toUpdates(written, checked), scheduler))
+                .thenRun(onSuccess)
                 .handle((_, failure) -> failure == null || translateFailedWrite(Futures.unwrap(failure)));
     }
 
@@ -101,7 +105,10 @@ final class PositionZnodes implements WitnessStore {
             throw new WitnessUnavailableException("ZooKeeper is unreachable", null);
         }
         try {
-            return request.call();
+            Runnable onSuccess = responses.startRequest();
+            T result = request.call();
+            onSuccess.run();
+            return result;
         } catch (Exception failure) {
             throw translateFailure(failure);
         }

@@ -20,17 +20,25 @@ final class ContainerHistory {
     private static final Duration PIN_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration CATCH_UP_PERIOD = Duration.ofSeconds(45);
 
+    /** For about this long, a move costs its target as much again as the container's load. */
+    private static final Duration MINIMUM_STAY_STEP = Duration.ofSeconds(15);
+
     private final Timer catchUpPeriod = new Timer();
+    private final Timer minimumStay = new Timer();
     private final AppendArrivals arrivals = new AppendArrivals();
+    private long owner = NO_MEMBER;
     private long target = NO_MEMBER;
     private boolean pinned;
 
     /** How often the container has moved for a stall since it last made progress. */
     private int stallCount;
 
+    /** How many congested owners the container has left in its current catch-up period. */
+    private int catchUpMoveCount;
+
     private long lastWaitNanos;
 
-    /** When a handoff last began or ended, or the container was pinned. */
+    /** When the owner or the target last changed, or the container was pinned. */
     private OptionalLong transitionNanos = OptionalLong.empty();
 
     /** The last report of the latest owner. It outlives that owner, as the hint for its successor. */
@@ -68,7 +76,9 @@ final class ContainerHistory {
 
     /** Removes an expired pin or handoff target from {@code entry}. */
     void applyTimeouts(ContainerEntry.Builder entry, long nowNanos) {
-        if (entry.getTarget() != target || (entry.getPinned() && !pinned)) {
+        if (entry.getTarget() != target
+                || (entry.getOwner() != owner && owner != NO_MEMBER)
+                || (entry.getPinned() && !pinned)) {
             transitionNanos = OptionalLong.of(nowNanos);
         } else if (target != NO_MEMBER && hasElapsed(HANDOFF_TIMEOUT, nowNanos)) {
             entry.clearTarget();
@@ -76,6 +86,7 @@ final class ContainerHistory {
         } else if (hasElapsed(PIN_TIMEOUT, nowNanos)) {
             entry.setPinned(false);
         }
+        owner = entry.getOwner();
         target = entry.getTarget();
         pinned = entry.getPinned();
     }
@@ -95,6 +106,8 @@ final class ContainerHistory {
     long estimateLoad(ContainerEntry.Builder entry, boolean ownerCongested, boolean demandUnserved, long nowNanos) {
         boolean mayHaveBacklog = previousSample.ownerCongested() && previousSample.loadBytesPerSecond() > 0;
         if (mayHaveBacklog && previousSample.owner() != entry.getOwner()) {
+            catchUpMoveCount = catchUpPeriod.isRunning(nowNanos) ? catchUpMoveCount + 1 : 1;
+            minimumStay.extendDeadline(MINIMUM_STAY_STEP.multipliedBy(catchUpMoveCount - 1), nowNanos);
             catchUpPeriod.extendDeadline(CATCH_UP_PERIOD, nowNanos);
         }
         long measuredLoad = latestReport == null ? entry.getLoadBytesPerSecond() : latestReport.getLoadBytesPerSecond();
@@ -108,6 +121,14 @@ final class ContainerHistory {
 
     boolean hasMovedRecently(long nowNanos) {
         return !hasElapsed(HANDOFF_TIMEOUT, nowNanos) || catchUpPeriod.isRunning(nowNanos);
+    }
+
+    /**
+     * Returns whether the container's own backlog may have slowed its recent owners, and would slow the next one too. It may also have
+     * met slow members by chance, so each further move only adds a step to its stay.
+     */
+    boolean wasSlowOnTwoMembers(long nowNanos) {
+        return minimumStay.isRunning(nowNanos);
     }
 
     private boolean hasElapsed(Duration duration, long nowNanos) {

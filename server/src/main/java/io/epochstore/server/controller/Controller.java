@@ -258,8 +258,7 @@ final class Controller {
 
     private void placeContainers(Assignment.Builder next, LiveMembers members, Observation cluster) {
         List<ContainerPlacement> current = createPlacements(next, members, cluster);
-        for (ContainerPlacement placement :
-                Placement.planPlacement(current, settledPlacements, members.selectSpareMembers(next))) {
+        for (ContainerPlacement placement : Placement.planPlacement(current, settledPlacements)) {
             ContainerEntry.Builder entry = next.getContainersBuilder(placement.containerId());
             // A failed target may have fenced the owner and drawn its clients away, so the owner must reopen.
             boolean targetFailed =
@@ -277,7 +276,7 @@ final class Controller {
             Assignment.Builder next, LiveMembers members, Observation cluster) {
         long nowNanos = cluster.nowNanos();
         boolean balancing = !balancingPause.isRunning(nowNanos);
-        Set<Long> unserved = Set.copyOf(Sets.filter(members.getIncarnations(), members::hasUnservedDemand));
+        Set<Long> unserved = Set.copyOf(Sets.filter(members.getIncarnations(), members::mayUnderstateLoad));
         List<ContainerPlacement> placements = new ArrayList<>();
         for (ContainerEntry.Builder entry : next.getContainersBuilderList()) {
             int containerId = placements.size();
@@ -286,10 +285,10 @@ final class Controller {
             long load = BASE_LOAD_BYTES_PER_SECOND
                     + history.estimateLoad(entry, members.mayHaveBacklog(owner), unserved.contains(owner), nowNanos);
             // Handoffs from a member of reduced weight are slow too, and must not delay the following ones.
-            boolean movable = (balancing || members.hasReducedWeight(owner))
-                    && entry.getServing()
-                    && !entry.getPinned()
-                    && !history.hasMovedRecently(nowNanos);
+            boolean due = members.isOverloaded(owner)
+                    ? !history.wasSlowOnTwoMembers(nowNanos)
+                    : (balancing || members.hasReducedWeight(owner)) && !history.hasMovedRecently(nowNanos);
+            boolean movable = due && entry.getServing() && (!entry.getPinned() || members.isSaturated(owner));
             placements.add(new ContainerPlacement(
                     containerId, owner, entry.getTarget(), (double) load, movable, entry.getFormatVersion()));
         }

@@ -79,8 +79,9 @@ final class DecisionLogger {
         if (limit > 0 && (previousLimit == 0 || limit < previousLimit)) {
             PeerHealth health = cluster.getHealth(current);
             LOG.info(
-                    "Node {} is saturated: its commits take {} ms, and it completes {} of a load of {} kB/s. Its limit is {} kB/s, a weight of {}%",
+                    "Node {} is overloaded: its commits take {} ms on average and at least {} ms now, and it completes {} of a load of {} kB/s. Its limit is {} kB/s, a weight of {}%",
                     current.getMember().getNodeId(),
+                    health.heartbeat().getCommits().getMeanDelayMillis(),
                     health.heartbeat().getCommits().getSustainedDelayMillis(),
                     health.heartbeat().getCommits().getThroughputBytesPerSecond() / 1000,
                     health.getLoadBytesPerSecond() / 1000,

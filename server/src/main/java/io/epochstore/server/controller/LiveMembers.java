@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Heartbeat;
 import io.epochstore.protocol.v1.peer.MemberEntry;
@@ -19,7 +20,6 @@ import io.epochstore.server.placement.ContainerLimits;
 import io.epochstore.server.placement.MemberPlacement;
 import io.epochstore.server.placement.Uptime;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,7 +42,13 @@ final class LiveMembers {
     private final MembershipPolicy membership;
     private final ProbeComparison probes;
     private final CapacityEstimator capacities;
-    private final Set<Long> saturatedMembers;
+
+    /** The members whose commits show that they have less capacity than the others. */
+    private final Set<Long> overloadedMembers;
+
+    /** The owners of containers that do not serve yet. Empty while no member is overloaded. */
+    private final Set<Long> openingMembers;
+
     private final Map<Long, MemberEntry.Builder> entries = new LinkedHashMap<>();
     private final Set<Long> suspects = new HashSet<>();
     private final Map<Long, Exclusion> faultsByMember = new HashMap<>();
@@ -69,8 +75,14 @@ final class LiveMembers {
                 entries.put(entry.getMember().getIncarnation(), entry);
             }
         }
-        this.saturatedMembers =
-                capacities.findSaturatedMembers(entries.keySet(), cluster::getHealth, cluster.nowNanos());
+        this.overloadedMembers =
+                capacities.findOverloadedMembers(entries.keySet(), cluster::getHealth, cluster.nowNanos());
+        this.openingMembers = overloadedMembers.isEmpty()
+                ? Set.of()
+                : next.getContainersList().stream()
+                        .filter(entry -> !entry.getServing())
+                        .map(ContainerEntry::getOwner)
+                        .collect(Collectors.toSet());
         var credentials = new BitSet();
         entries.keySet().forEach(member -> credentials.or(getCredentials(member)));
         this.refusingMembers = selectMembers(member ->
@@ -101,23 +113,19 @@ final class LiveMembers {
                                     ? Availability.DEGRADED
                                     : availability,
                             getUptime(member),
-                            Math.min(1, getWeight(member) * (saturatedMembers.contains(member) ? 1 : weightFactor)),
+                            getPlacementWeight(member, weightFactor),
                             getFormatVersion(member),
                             ContainerLimits.getLimit(getEntry(member).getMember()));
                 });
     }
 
-    /** Returns the destinations that have spare capacity, and no container to open. */
-    Set<Long> selectSpareMembers(Assignment.Builder next) {
-        if (saturatedMembers.isEmpty()) {
-            return Set.of();
-        }
-        Set<Long> spare = selectMembers(member -> getAvailability(member).isDestination()
-                && CapacityEstimator.hasSpareCapacity(cluster.getHealth(member)));
-        next.getContainersList().stream()
-                .filter(entry -> !entry.getServing())
-                .forEach(entry -> spare.remove(entry.getOwner()));
-        return spare;
+    boolean isOverloaded(long member) {
+        return overloadedMembers.contains(member);
+    }
+
+    /** Returns whether {@code member} is overloaded and has a long queue, so that its containers move by failover. */
+    boolean isSaturated(long member) {
+        return isOverloaded(member) && CapacityEstimator.hasLongQueue(cluster.getHealth(member));
     }
 
     /**
@@ -125,24 +133,28 @@ final class LiveMembers {
      * turn, most of all after the loss of a zone.
      */
     private double computeWeightFactor() {
-        double[] weights = entries.keySet().stream()
-                .filter(member -> !getHealth(member).isExcluded() && !isDraining(member))
-                .mapToDouble(this::getWeight)
-                .toArray();
+        Set<Long> serving = selectMembers(member -> !getHealth(member).isExcluded() && !isDraining(member));
         return DoubleStream.iterate(1, factor -> factor < MAX_WEIGHT_FACTOR, factor -> factor + 0.1)
-                .filter(factor -> Arrays.stream(weights)
-                                        .map(weight -> Math.min(1, factor * weight))
+                .filter(factor -> serving.stream()
+                                        .mapToDouble(member -> getPlacementWeight(member, factor))
                                         .sum()
                                 * CapacityEstimator.MAX_FULL_LOAD_RATIO
-                        >= weights.length)
+                        >= serving.size())
                 .findFirst()
                 .orElse(MAX_WEIGHT_FACTOR);
     }
 
-    /** A member that is known to be slow cannot pay for several moves at once. */
+    private double getPlacementWeight(long member, double weightFactor) {
+        return isOverloaded(member)
+                ? CapacityEstimator.computeReliefWeight(getWeight(member), cluster.getHealth(member))
+                : Math.min(1, getWeight(member) * weightFactor);
+    }
+
+    /** The cost of a takeover shows only after it, and a member that is known to be slow cannot pay for several moves at once. */
     private boolean isAbsorbingMove(long member) {
-        return getEntry(member).getLoadLimitBytesPerSecond() > 0
-                && cluster.getHealth(member).heartbeat().getCommits().getCatchingUp();
+        return openingMembers.contains(member)
+                || (getEntry(member).getLoadLimitBytesPerSecond() > 0
+                        && cluster.getHealth(member).heartbeat().getCommits().getCatchingUp());
     }
 
     private double getWeight(long member) {
@@ -179,7 +191,7 @@ final class LiveMembers {
 
     /** Returns whether the clients of {@code member} may have queued appends, which a new owner would receive at once. */
     boolean mayHaveBacklog(long member) {
-        return cluster.getHealth(member).isCongested() || isSlow(member) || saturatedMembers.contains(member);
+        return cluster.getHealth(member).isCongested() || isSlow(member) || isOverloaded(member);
     }
 
     /** Returns the other members that can take the containers of {@code member}. */
@@ -215,9 +227,14 @@ final class LiveMembers {
     }
 
     /** Returns whether {@code member} does not see or complete all that clients offer, so that its load is too low. */
-    boolean hasUnservedDemand(long member) {
+    private boolean hasUnservedDemand(long member) {
         return (reportedMembers.contains(member) && isReportedFaultLocal(member))
                 || (cluster.getHealth(member).isStalled() && isFaultLocal(member, this::isImpaired));
+    }
+
+    /** Returns whether the load of {@code member} may fall although its clients offer no less. */
+    boolean mayUnderstateLoad(long member) {
+        return hasUnservedDemand(member) || CapacityEstimator.hasLongQueue(cluster.getHealth(member));
     }
 
     /** Gives {@code member} no container in this round, because a {@link ClientPathCheck} has yet to show whether clients reach it. */
@@ -227,8 +244,8 @@ final class LiveMembers {
 
     /** Starts the backoff of {@code member}. If {@code mayExclude}, a stall that follows a recent one excludes the member. */
     void recordStall(long member, boolean mayExclude) {
-        // The load explains the stall of a saturated member, and its limit removes that cause.
-        if (saturatedMembers.contains(member)) {
+        // The load explains the stall of an overloaded member, and its limit removes that cause.
+        if (isOverloaded(member)) {
             return;
         }
         recordFault(member, Exclusion.STALLED, mayExclude && getState(member).hasStalledRecently(cluster.nowNanos()));
@@ -263,28 +280,26 @@ final class LiveMembers {
                         getStatus(member),
                         getFormatVersion(member)))
                 .toList();
-        Set<Long> overloadedMembers = new HashSet<>(saturatedMembers);
+        Set<Long> limitedMembers = new HashSet<>(overloadedMembers);
         HealthPolicy.planHealth(inputs, countFailedNodes(), recoveryDue).forEach((member, health) -> {
             if (getHealth(member).isExcluded() && !health.isExcluded()) {
                 readmittedMembers.add(member);
             } else if (!getHealth(member).isExcluded() && health.exclusion() == Exclusion.SLOW) {
                 // Its probes will succeed once it is idle, also if its load was the cause.
-                overloadedMembers.add(member);
+                limitedMembers.add(member);
             }
             health.writeTo(getEntry(member))
                     .setSuspected(
                             suspects.contains(member) || getState(member).mayFailCommits(member, cluster.nowNanos()));
         });
-        capacities.updateLimits(entries.values(), overloadedMembers, cluster::getHealth, cluster.nowNanos());
+        capacities.updateLimits(entries.values(), limitedMembers, cluster::getHealth, cluster.nowNanos());
     }
 
     /** A new controller has no heartbeats yet, which must not turn a drain into a failover. */
     private int computeScorePercent(long member) {
         PeerHealth health = cluster.getHealth(member);
         return health.isAlive() || !isDraining(member)
-                ? Math.min(
-                        probes.computeScorePercent(health, capacities.getProbeLimitMillis(health)),
-                        capacities.computeScorePercent(health))
+                ? probes.computeScorePercent(health, capacities.getProbeLimitMillis(health))
                 : MemberHealth.FULL_PERCENT;
     }
 
@@ -374,11 +389,11 @@ final class LiveMembers {
 
     private Availability getAvailabilityIfIncluded(long member) {
         PeerHealth health = cluster.getHealth(member);
+        if (isSaturated(member)) {
+            return Availability.SATURATED;
+        }
         if (suspects.contains(member) || getState(member).isInBackoffAfterStall(member, cluster.nowNanos())) {
             return Availability.STALLED;
-        }
-        if (saturatedMembers.contains(member)) {
-            return Availability.SATURATED;
         }
         if (!cluster.reachesZooKeeper(member)
                 || (getState(member).isInBackoff(member, cluster.nowNanos()) && !readmittedMembers.contains(member))
@@ -388,7 +403,10 @@ final class LiveMembers {
                 || hasUnservedDemand(member)) {
             return Availability.DEGRADED;
         }
-        return health.isCongested() || capacities.isDelayed(health) || isAbsorbingMove(member) || isRefusing(member)
+        return health.isCongested()
+                        || !capacities.hasSpareCapacity(health)
+                        || isAbsorbingMove(member)
+                        || isRefusing(member)
                 ? Availability.CONGESTED
                 : Availability.ACCEPTING;
     }

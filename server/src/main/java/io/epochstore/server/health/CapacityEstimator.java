@@ -18,57 +18,73 @@ import java.util.stream.Collectors;
 /**
  * Measures the capacity of members under load, which the probes of an idle member cannot show. Not thread-safe.
  *
- * <p>A member is <em>saturated</em> while its commits are much slower than most members'. Its throughput then is its capacity, and
- * its load is limited to a part of that. The limit rises by a constant step until the member is saturated again, or no longer
- * needs one (additive increase, multiplicative decrease). The assignment stores it, so it outlasts an exclusion and an election.
+ * <p>A member is <em>overloaded</em> while its commits take much longer than the median member's over a whole period of checkpoints,
+ * although it completes no more than another carries without delay. The assignment stores its throughput as its load limit, so that
+ * outlasts an exclusion and an election. The limit rises by a constant step while the member is as fast as the others, until it no
+ * longer needs one.
  */
 public final class CapacityEstimator {
-    private static final Duration DELAY_TOLERANCE = Duration.ofMillis(500);
+    /** Bounds the load of a member of full weight, as a multiple of the mean, since it must still afford moves. */
+    public static final double MAX_FULL_LOAD_RATIO = 1.4;
 
-    /** Replaces that tolerance while moves take part of a member's capacity, or most members are slow. */
-    private static final Duration TRANSIENT_TOLERANCE = Duration.ofSeconds(2);
+    /** The lowest weight, and the step by which a limit raises it. */
+    private static final double WEIGHT_STEP = (double) MemberHealth.STEP_PERCENT / MemberHealth.FULL_PERCENT;
 
-    private static final int OUTLIER_FACTOR = 2;
+    /** Without a long queue, the throughput of a member is merely its load, and more than it can carry without delay. */
+    private static final double RELIEF_RATIO = 0.7;
 
-    // A member whose mean delay exceeds this tolerance and this multiple of the median gets less load before it is
-    // saturated.
-    private static final Duration MEAN_DELAY_TOLERANCE = Duration.ofMillis(200);
-    private static final double MEAN_OUTLIER_FACTOR = 1.5;
+    /** Leaves a member without a backlog some load, whose delays show when it has recovered. */
+    private static final double MIN_WEIGHT_WITHOUT_BACKLOG = 0.2;
 
-    /** After a shared fault, members finish their backlogs at different times, and the later the longer it has lasted. */
-    private static final double BASELINE_DECAY_MILLIS_PER_SECOND = 500;
+    /** Too low for any container, but positive, as placement requires. */
+    private static final double MIN_WEIGHT_WITH_BACKLOG = 0.01;
 
-    /** Clients abandon older requests, so a longer fault leaves no larger backlog. */
-    private static final Duration MAX_BASELINE = Duration.ofSeconds(30);
+    /** A lower mean delay is not worth a move. */
+    private static final long DELAY_TOLERANCE_MILLIS = 200;
 
-    /** The rest of the throughput drains the backlog. */
-    private static final double LIMIT_RATIO = 0.7;
+    // Multiples of the median delay. The gap between them keeps load from returning to a member that is still slower.
+    private static final double OVERLOAD_DELAY_RATIO = 1.4;
+    private static final double SPARE_DELAY_RATIO = 1.2;
 
-    /** A brief fault hardly shows any throughput, so only a lasting one sets a limit below this share of the mean load. */
-    private static final double MIN_LIMIT_RATIO = 0.3;
+    // Multiples of the highest load that a member carries with spare capacity. The second leaves room for the cost of
+    // moves.
+    private static final double MAX_THROUGHPUT_RATIO = 1.1;
+    private static final double MAX_CATCH_UP_THROUGHPUT_RATIO = 0.7;
 
-    /** A member with a higher mean delay has no room for more load. */
-    private static final Duration SPARE_CAPACITY_DELAY = Duration.ofMillis(300);
+    /** A member with a higher delay has a queue, unless the store itself is that slow. */
+    private static final long QUEUE_DELAY_MILLIS = 300;
+
+    /** A member whose mean delay is this multiple of a queue's has just finished a backlog, and still has its checkpoints to write. */
+    private static final int BACKLOG_DELAY_RATIO = 3;
+
+    /** A handoff takes about four of its owner's commit delays, and times out after 2 s. */
+    public static final long LONG_QUEUE_DELAY_MILLIS = 500;
+
+    /** A member with a higher delay may lose all its containers. */
+    private static final long BACKLOG_DELAY_MILLIS = 2_000;
 
     /** A lower load delays no commit, so a limit could not help. */
     private static final long MIN_LOAD_BYTES_PER_SECOND = 1_000_000;
 
-    /** Covers the failover of the excess load, and a new summary. */
+    /** Covers the moves of the excess load, and a new summary. */
     private static final Duration DECREASE_INTERVAL = Duration.ofSeconds(3);
 
     /** Covers a checkpoint, which sends the bytes of a new container again. */
     private static final Duration INCREASE_INTERVAL = Duration.ofSeconds(15);
 
-    // Multiples of the mean load. The last bounds the load of a member of full weight, which must still afford moves.
-    private static final double INCREASE_RATIO = 0.1;
-    private static final double MAX_LIMIT_RATIO = 2;
-    public static final double MAX_FULL_LOAD_RATIO = 1.4;
+    /** The multiple of the mean load that a member of full weight is taken to carry: its load after the loss of a zone. */
+    private static final double FULL_CAPACITY_RATIO = 1.5;
+
+    /** The time constant with which that capacity follows a falling load. A slow member regains no weight by the end of a burst. */
+    private static final double FULL_CAPACITY_DECAY_SECONDS = 120;
 
     private final Map<Long, Change> changesByMember = new HashMap<>();
-    private double baselineMillis;
     private OptionalLong updateNanos = OptionalLong.empty();
-    private long medianMeanDelayMillis;
-    private double meanActiveLoad;
+    private double fullCapacity;
+    private double medianMeanDelayMillis;
+
+    /** The higher of the medians of the peak and the mean delay. A shared fault raises the first at once, and the second outlasts it. */
+    private double medianDelayMillis;
 
     /** The lowest recent median, which is that of the store without queues. It rises by 1 ms a second. */
     private double storeDelayMillis;
@@ -76,34 +92,77 @@ public final class CapacityEstimator {
     /** When a limit was first seen in the assignment. A planned one may never be written. */
     private record Change(long limitBytesPerSecond, long timeNanos) {}
 
-    /** Updates the medians that the other methods use, and returns the saturated members. One that commits nothing is stalled instead. */
-    public Set<Long> findSaturatedMembers(Collection<Long> members, LongFunction<PeerHealth> peers, long nowNanos) {
-        double elapsedSeconds = (double) (nowNanos - updateNanos.orElse(nowNanos)) / 1e9;
-        List<PeerHealth> active = members.stream()
-                .map(peers::apply)
+    /**
+     * Updates the medians that the other methods use, and returns the overloaded members. There are none while no member has spare
+     * capacity, since equal members finish their backlogs at different times. One that commits nothing is stalled instead.
+     */
+    public Set<Long> findOverloadedMembers(Collection<Long> members, LongFunction<PeerHealth> peers, long nowNanos) {
+        List<PeerHealth> healths =
+                members.stream().map(peers::apply).filter(PeerHealth::isAlive).toList();
+        List<PeerHealth> active = healths.stream()
                 .filter(health -> getSummary(health).getPeakDelayMillis() > 0)
                 .toList();
-        medianMeanDelayMillis = computeMedian(active, CommitSummary::getMeanDelayMillis);
-        meanActiveLoad = active.stream()
-                .mapToLong(PeerHealth::getLoadBytesPerSecond)
-                .average()
-                .orElse(0);
-        baselineMillis = Math.max(
-                (double) Math.min(MAX_BASELINE.toMillis(), computeMedian(active, CommitSummary::getPeakDelayMillis)),
-                baselineMillis - BASELINE_DECAY_MILLIS_PER_SECOND * elapsedSeconds);
-        storeDelayMillis = Math.min((double) medianMeanDelayMillis, storeDelayMillis + elapsedSeconds);
+        medianMeanDelayMillis = (double) computeMedian(active, CommitSummary::getMeanDelayMillis);
+        medianDelayMillis =
+                Math.max(medianMeanDelayMillis, (double) computeMedian(active, CommitSummary::getPeakDelayMillis));
+        double elapsedSeconds = (double) (nowNanos - updateNanos.orElse(nowNanos)) / 1e9;
+        storeDelayMillis = Math.min(medianMeanDelayMillis, storeDelayMillis + elapsedSeconds);
+        fullCapacity *= Math.exp(-elapsedSeconds / FULL_CAPACITY_DECAY_SECONDS);
         updateNanos = OptionalLong.of(nowNanos);
+        OptionalLong maxSpareLoad = healths.stream()
+                .filter(this::hasSpareCapacity)
+                .mapToLong(PeerHealth::getLoadBytesPerSecond)
+                .max();
         return members.stream()
-                .filter(member -> isSaturated(peers.apply(member)))
+                .filter(member ->
+                        maxSpareLoad.isPresent() && isOverloaded(peers.apply(member), maxSpareLoad.getAsLong()))
                 .collect(Collectors.toSet());
     }
 
-    private boolean isSaturated(PeerHealth member) {
+    /** A member whose recent delays are all below their mean is recovering, which a move would only delay. */
+    private boolean isOverloaded(PeerHealth member, long maxSpareLoad) {
         CommitSummary summary = getSummary(member);
-        boolean isTransient = summary.getCatchingUp() || medianMeanDelayMillis > SPARE_CAPACITY_DELAY.toMillis();
+        double maxDelayMillis =
+                Doubles.max(DELAY_TOLERANCE_MILLIS, OVERLOAD_DELAY_RATIO * medianMeanDelayMillis, medianDelayMillis);
+        double maxThroughput = (summary.getCatchingUp() ? MAX_CATCH_UP_THROUGHPUT_RATIO : MAX_THROUGHPUT_RATIO)
+                * (double) maxSpareLoad;
         return carriesLoad(member)
-                && (double) summary.getSustainedDelayMillis()
-                        > Math.max(getDelayLimitMillis(), isTransient ? (double) TRANSIENT_TOLERANCE.toMillis() : 0);
+                && (double) summary.getMeanDelayMillis() > maxDelayMillis
+                && summary.getPeakDelayMillis() >= summary.getMeanDelayMillis()
+                && (double) summary.getThroughputBytesPerSecond() < maxThroughput;
+    }
+
+    /** Returns whether the queue of {@code member} is so long that a handoff, which waits for it, takes longer than a failover. */
+    public static boolean hasLongQueue(PeerHealth member) {
+        return getSummary(member).getSustainedDelayMillis() > LONG_QUEUE_DELAY_MILLIS;
+    }
+
+    /** Returns the weight to which an overloaded {@code member} of {@code weight} is relieved, so that one round of moves suffices. */
+    public static double computeReliefWeight(double weight, PeerHealth member) {
+        return Math.max(
+                (weight - WEIGHT_STEP) * (hasLongQueue(member) ? 1 : RELIEF_RATIO),
+                hasBacklog(member) ? MIN_WEIGHT_WITH_BACKLOG : MIN_WEIGHT_WITHOUT_BACKLOG);
+    }
+
+    private static boolean hasBacklog(PeerHealth member) {
+        return getSummary(member).getSustainedDelayMillis() > BACKLOG_DELAY_MILLIS;
+    }
+
+    /** Returns whether {@code member} has no queue, and has recently committed about as quickly as the median member. */
+    public boolean hasSpareCapacity(PeerHealth member) {
+        return !hasQueue(member)
+                && (double) getSummary(member).getMeanDelayMillis()
+                        <= Math.max(DELAY_TOLERANCE_MILLIS, SPARE_DELAY_RATIO * medianMeanDelayMillis);
+    }
+
+    /** During a catch-up, the earlier moves must have delayed no recent commit. */
+    private boolean hasQueue(PeerHealth member) {
+        CommitSummary summary = getSummary(member);
+        long delayMillis = Math.max(
+                summary.getMeanDelayMillis() / BACKLOG_DELAY_RATIO,
+                summary.getCatchingUp() ? summary.getPeakDelayMillis() : summary.getSustainedDelayMillis());
+        return carriesLoad(member)
+                && (double) delayMillis > Math.max(QUEUE_DELAY_MILLIS, OVERLOAD_DELAY_RATIO * storeDelayMillis);
     }
 
     private static boolean carriesLoad(PeerHealth member) {
@@ -116,47 +175,12 @@ public final class CapacityEstimator {
      * exclusion would move all its containers at once, which can overload the next members.
      */
     public double getProbeLimitMillis(PeerHealth member) {
-        return carriesLoad(member) && getSummary(member).getPeakDelayMillis() > DELAY_TOLERANCE.toMillis()
-                ? Double.POSITIVE_INFINITY
-                : getDelayLimitMillis();
-    }
-
-    /** Returns the highest delay that the recent commits of most members explain. */
-    private double getDelayLimitMillis() {
-        return Math.max((double) DELAY_TOLERANCE.toMillis(), OUTLIER_FACTOR * baselineMillis);
-    }
-
-    /** Returns a weight in inverse proportion to the mean commit delay, which never excludes. A larger load may take longer. */
-    public int computeScorePercent(PeerHealth member) {
-        long load = member.getLoadBytesPerSecond();
-        if (load < MIN_LOAD_BYTES_PER_SECOND || getSummary(member).getCatchingUp()) {
-            return MemberHealth.FULL_PERCENT;
-        }
-        double limitMillis = Math.max(1, (double) load / Math.max(1, meanActiveLoad))
-                * Doubles.max(
-                        (double) MEAN_DELAY_TOLERANCE.toMillis(),
-                        MEAN_OUTLIER_FACTOR * (double) medianMeanDelayMillis,
-                        baselineMillis);
-        double weight = limitMillis / (double) Math.max(1, getSummary(member).getMeanDelayMillis());
-        return Math.max(
-                HealthPolicy.MIN_SCORE_PERCENT,
-                MemberHealth.HEALTHY.limitWeight(Math.min(1, weight)).weightPercent());
-    }
-
-    /** Returns whether {@code member} is idle or commits quickly. During a catch-up, its earlier moves must have delayed no recent commit. */
-    public static boolean hasSpareCapacity(PeerHealth member) {
-        CommitSummary summary = getSummary(member);
-        long recentDelayMillis =
-                summary.getCatchingUp() ? summary.getPeakDelayMillis() : summary.getSustainedDelayMillis();
-        return Math.max(summary.getMeanDelayMillis(), recentDelayMillis) <= SPARE_CAPACITY_DELAY.toMillis();
-    }
-
-    /** Returns whether {@code member} commits much more slowly than the store allows. If all do, any move adds to an overload. */
-    public boolean isDelayed(PeerHealth member) {
         CommitSummary summary = getSummary(member);
         return carriesLoad(member)
-                && (double) Math.max(summary.getMeanDelayMillis(), summary.getSustainedDelayMillis())
-                        > Math.max((double) SPARE_CAPACITY_DELAY.toMillis(), MEAN_OUTLIER_FACTOR * storeDelayMillis);
+                        && Math.max(summary.getPeakDelayMillis(), summary.getMeanDelayMillis())
+                                > ProbeComparison.TRANSFER_TOLERANCE.toMillis()
+                ? Double.POSITIVE_INFINITY
+                : ProbeComparison.OUTLIER_FACTOR * medianDelayMillis;
     }
 
     /** Lowers the limits of {@code overloadedMembers}, raises the others, and reduces each weight in {@code entries} to its limit. */
@@ -167,32 +191,34 @@ public final class CapacityEstimator {
             long nowNanos) {
         List<MemberEntry.Builder> serving =
                 entries.stream().filter(CapacityEstimator::isServing).toList();
-        double meanLoad = (double) entries.stream()
-                        .mapToLong(entry -> peers.apply(getId(entry)).getLoadBytesPerSecond())
-                        .sum()
-                / Math.max(1, serving.size());
+        long totalLoad = entries.stream()
+                .mapToLong(entry -> peers.apply(getId(entry)).getLoadBytesPerSecond())
+                .sum();
+        fullCapacity = Math.max(fullCapacity, FULL_CAPACITY_RATIO * (double) totalLoad / Math.max(1, serving.size()));
         changesByMember
                 .keySet()
                 .retainAll(entries.stream().map(CapacityEstimator::getId).collect(Collectors.toSet()));
         for (MemberEntry.Builder entry : entries) {
+            PeerHealth health = peers.apply(getId(entry));
             long limit = entry.getLoadLimitBytesPerSecond();
             Duration age = Duration.ofNanos(nowNanos - observeLimit(getId(entry), limit, nowNanos));
             if (overloadedMembers.contains(getId(entry))) {
                 if (limit == 0 || age.compareTo(DECREASE_INTERVAL) >= 0) {
-                    entry.setLoadLimitBytesPerSecond(decreaseLimit(limit, peers.apply(getId(entry)), meanLoad));
+                    entry.setLoadLimitBytesPerSecond(decreaseLimit(limit, health));
                 }
             } else if (limit > 0
                     && age.compareTo(INCREASE_INTERVAL) >= 0
                     && isServing(entry)
-                    && computeScorePercent(peers.apply(getId(entry))) == MemberHealth.FULL_PERCENT) {
-                double raised = (double) limit + INCREASE_RATIO * meanLoad;
-                entry.setLoadLimitBytesPerSecond(raised < MAX_LIMIT_RATIO * meanLoad ? (long) Math.ceil(raised) : 0);
+                    && hasSpareCapacity(health)) {
+                double raised = (double) limit + WEIGHT_STEP * fullCapacity;
+                entry.setLoadLimitBytesPerSecond(raised < fullCapacity ? (long) Math.ceil(raised) : 0);
             }
         }
-        double fullLoad = computeFullLoad(serving, meanLoad);
-        serving.forEach(entry -> MemberHealth.readFrom(entry)
-                .limitWeight(computeWeight(entry, fullLoad))
-                .writeTo(entry));
+        serving.stream()
+                .filter(entry -> entry.getLoadLimitBytesPerSecond() > 0)
+                .forEach(entry -> MemberHealth.readFrom(entry)
+                        .limitWeight(Math.min(1, (double) entry.getLoadLimitBytesPerSecond() / fullCapacity))
+                        .writeTo(entry));
     }
 
     /** Returns since when the assignment has had {@code limit}. */
@@ -205,37 +231,13 @@ public final class CapacityEstimator {
                 .timeNanos();
     }
 
-    private static long decreaseLimit(long limit, PeerHealth health, double meanLoad) {
-        long load = health.getLoadBytesPerSecond();
-        if (load < MIN_LOAD_BYTES_PER_SECOND) {
+    private long decreaseLimit(long limit, PeerHealth health) {
+        if (health.getLoadBytesPerSecond() < MIN_LOAD_BYTES_PER_SECOND) {
             return limit;
         }
-        CommitSummary summary = getSummary(health);
-        boolean isLasting =
-                !summary.getCatchingUp() && summary.getSustainedDelayMillis() > TRANSIENT_TOLERANCE.toMillis();
-        long decreased = (long) Math.max(
-                LIMIT_RATIO * (double) summary.getThroughputBytesPerSecond(),
-                (isLasting ? INCREASE_RATIO : MIN_LIMIT_RATIO) * meanLoad);
+        double minLimit = (hasBacklog(health) ? WEIGHT_STEP : MIN_WEIGHT_WITHOUT_BACKLOG) * fullCapacity;
+        long decreased = Math.max(getSummary(health).getThroughputBytesPerSecond(), (long) minLimit);
         return limit == 0 ? decreased : Math.min(limit, decreased);
-    }
-
-    /** Returns the load of a member of full weight, which takes what the limits leave. Beyond its bound, all exceed their share alike. */
-    private static double computeFullLoad(List<MemberEntry.Builder> serving, double meanLoad) {
-        double fullLoad = meanLoad;
-        for (int round = 0; round < 4; round++) {
-            double previous = fullLoad;
-            double meanWeight = serving.stream()
-                    .mapToDouble(entry -> computeWeight(entry, previous))
-                    .average()
-                    .orElse(1);
-            fullLoad = meanLoad * Math.min(MAX_FULL_LOAD_RATIO, 1 / meanWeight);
-        }
-        return fullLoad;
-    }
-
-    private static double computeWeight(MemberEntry.Builder entry, double fullLoad) {
-        long limit = entry.getLoadLimitBytesPerSecond();
-        return limit == 0 ? 1 : Math.min(1, (double) limit / fullLoad);
     }
 
     /** Returns the lower median, so that one of two members can be an outlier. */

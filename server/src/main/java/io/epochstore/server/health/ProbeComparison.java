@@ -23,7 +23,7 @@ public final class ProbeComparison {
     static final Duration TRANSFER_TOLERANCE = Duration.ofMillis(500);
 
     private static final Duration SCHEDULING_TOLERANCE = Duration.ofMillis(200);
-    private static final int OUTLIER_FACTOR = 2;
+    static final int OUTLIER_FACTOR = 2;
 
     /** Added to both terms of a load ratio, because low rates delay no transfer. */
     private static final double BASE_LOAD_BYTES_PER_SECOND = 10e6;

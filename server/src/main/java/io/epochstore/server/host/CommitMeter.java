@@ -15,7 +15,8 @@ public final class CommitMeter {
     /** With ticks of 200 ms, a node whose queue grows is reported after 1.4 s. A pause of the process is only one tick. */
     private static final int WINDOW_TICK_COUNT = 7;
 
-    private static final int SMOOTHING_TICK_COUNT = 25;
+    /** The period of checkpoints, so that the means of all nodes include the same work. */
+    private static final int SMOOTHING_TICK_COUNT = 75;
 
     /** A younger container's delay is that of its clients' backlog. */
     private static final int BACKLOG_TICK_COUNT = 15;
@@ -23,8 +24,14 @@ public final class CommitMeter {
     /** A younger container still reads its inherited log and serves the catch-ups of its subscribers, which delays the others. */
     private static final int CATCH_UP_TICK_COUNT = 75;
 
-    /** Bounds what a brief fault adds to the mean. */
-    private static final long MAX_SMOOTHED_DELAY_MILLIS = 1_000;
+    /** Clients abandon older requests, so a longer fault leaves no larger backlog. */
+    private static final long MAX_SMOOTHED_DELAY_MILLIS = 30_000;
+
+    /** Bounds what a tick adds to the mean beyond the sustained delay, since a move cannot shorten a pause that has ended. */
+    private static final long MAX_SPIKE_MILLIS = 500;
+
+    /** Outside its commit, an append waits about this often for a thread of the node to be scheduled. */
+    private static final int WAKE_UP_COUNT = 4;
 
     private static final long NO_DELAY = -1;
 
@@ -46,8 +53,12 @@ public final class CommitMeter {
         lastTickNanos = nowNanos;
     }
 
-    /** Records the {@code samples} of the active containers. A tick without any ends a sustained delay. */
-    public void recordTick(List<Sample> samples, long nowNanos) {
+    /**
+     * Records the {@code samples} of the active containers. A tick without any ends a sustained delay.
+     *
+     * @param schedulingDelay by how much the tick is late. It shows a shortage of CPU time, which hardly lengthens a PUT
+     */
+    public void recordTick(List<Sample> samples, Duration schedulingDelay, long nowNanos) {
         long[] delaysMillis = samples.stream()
                 .filter(sample -> sample.ageTicks() > BACKLOG_TICK_COUNT)
                 .mapToLong(Sample::delayMillis)
@@ -68,11 +79,12 @@ public final class CommitMeter {
                     > samples.size();
         }
         lastTickNanos = nowNanos;
-        if (delayMillis != NO_DELAY) {
-            meanDelayMillis += ((double) Math.min(MAX_SMOOTHED_DELAY_MILLIS, delayMillis) - meanDelayMillis)
-                    / SMOOTHING_TICK_COUNT;
-        } else if (summarizeDelays().getMax() == NO_DELAY) {
-            meanDelayMillis = 0;
+        LongSummaryStatistics delays = summarizeDelays();
+        if (delayMillis != NO_DELAY || delays.getMax() == NO_DELAY) {
+            long totalMillis = Math.max(0, delayMillis) + WAKE_UP_COUNT * schedulingDelay.toMillis();
+            long maxMillis = Math.min(MAX_SMOOTHED_DELAY_MILLIS, delays.getMin() + MAX_SPIKE_MILLIS);
+            meanDelayMillis +=
+                    ((double) Math.clamp(totalMillis, 0, maxMillis) - meanDelayMillis) / SMOOTHING_TICK_COUNT;
         }
     }
 
@@ -80,6 +92,7 @@ public final class CommitMeter {
         LongSummaryStatistics delays = summarizeDelays();
         if (ticks.size() < WINDOW_TICK_COUNT || delays.getMax() == NO_DELAY) {
             return CommitSummary.newBuilder()
+                    .setMeanDelayMillis(Math.round(meanDelayMillis))
                     .setCatchingUp(catchingUp && ticks.stream().anyMatch(Tick::committed))
                     .build();
         }

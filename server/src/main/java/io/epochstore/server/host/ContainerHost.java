@@ -125,7 +125,7 @@ public final class ContainerHost implements AutoCloseable {
     }
 
     /** Measures progress. Each call counts as {@code interval}, so that a pause of the process is no stall. */
-    public void onTick(Duration interval) {
+    public void onTick(Duration interval, Duration schedulingDelay) {
         containerFactory.recordWallClock();
         cpuMeter.sampleCpuTime();
         checkOwnershipIfStale(interval);
@@ -149,7 +149,7 @@ public final class ContainerHost implements AutoCloseable {
                 entry.progress().recordNotServing(supervisor.mustServe(), interval);
             }
         }
-        commitMeter.recordTick(samples, context.clock().nanoTime());
+        commitMeter.recordTick(samples, schedulingDelay, context.clock().nanoTime());
         if (anyOpened) {
             hosted.values().forEach(entry -> entry.progress().recordOtherTakeover());
         }

@@ -8,7 +8,7 @@ public enum Availability {
     CONGESTED,
     /** Keeps its containers, is not balanced, and receives more only if no member is accepting or congested. */
     DEGRADED,
-    /** As {@link #DEGRADED}, but its queue grows, so the containers beyond its weight fail over. */
+    /** Its queue is too long for a handoff, so balancing relieves it by failover. It receives containers as if {@link #DEGRADED}. */
     SATURATED,
     /** As {@link #DEGRADED}, but a container has just stalled there, so it receives only those that have no owner. */
     STALLED,

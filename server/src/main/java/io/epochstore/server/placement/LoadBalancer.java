@@ -5,16 +5,17 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Plans the handoffs that bring members' loads into a band around the mean.
+ * Plans the moves that bring members' loads into a band around the mean.
  *
  * <p>Every transfer strictly lowers the higher load of its two members, so under constant load the placement cannot
  * cycle. Inside the band nothing moves, which absorbs measurement noise.
  */
 final class LoadBalancer {
-    static final double OVERLOAD_RATIO = 1.25;
+    private static final double OVERLOAD_RATIO = 1.25;
     private static final double UNDERLOAD_RATIO = 0.65;
 
     /** The destination must end this share of the mean below the source's former load. */
@@ -23,11 +24,18 @@ final class LoadBalancer {
     /** A transfer below this share of the source's mean container load is not worth a takeover. */
     private static final double MIN_TRANSFER_RATIO = 0.125;
 
+    /** A container of a slow member brings a backlog, so it goes only to members with this share of the highest weight. */
+    private static final double MIN_RELIEF_WEIGHT_RATIO = 0.9;
+
+    /** A move costs its target far more than the container's load for some time, so many at once would overload it too. */
+    private static final int MAX_INCOMING_RELIEF_COUNT = 3;
+
     /** Sorted by ascending load. */
     private final List<MemberLoad> members;
 
     private final double meanLoad;
-    private final List<ContainerPlacement> handoffs = new ArrayList<>();
+    private final double minReliefWeight;
+    private final List<ContainerPlacement> moves = new ArrayList<>();
 
     /** Moves {@code container} to {@code destination}, and {@code returned} in the other direction. */
     private record Transfer(
@@ -45,17 +53,22 @@ final class LoadBalancer {
     LoadBalancer(Collection<MemberLoad> members) {
         this.members = new ArrayList<>(members);
         this.meanLoad = computeMeanLoad(this.members);
+        this.minReliefWeight = MIN_RELIEF_WEIGHT_RATIO
+                * members.stream().mapToDouble(MemberLoad::getWeight).max().orElseThrow();
     }
 
-    /** Returns the containers to move, with their targets. Terminates because a container moves at most once. */
-    List<ContainerPlacement> planHandoffs() {
+    /**
+     * Returns the containers to move, with their targets, or with their new owners if they leave a saturated member. Terminates
+     * because a container moves at most once.
+     */
+    List<ContainerPlacement> planMoves() {
         for (Optional<Transfer> next = findTransfer(); next.isPresent(); next = findTransfer()) {
             Transfer transfer = next.get();
             moveContainer(transfer.container(), transfer.source(), transfer.destination());
             transfer.returned()
                     .forEach(container -> moveContainer(container, transfer.destination(), transfer.source()));
         }
-        return handoffs;
+        return moves;
     }
 
     private Optional<Transfer> findTransfer() {
@@ -66,17 +79,30 @@ final class LoadBalancer {
                 / Math.max(
                         1,
                         members.stream().mapToInt(MemberLoad::getContainerCount).sum());
-        MemberLoad leastLoaded = members.stream()
+        Comparator<MemberLoad> byLoad = Comparator.comparingDouble(member -> member.getLoadWith(meanContainerLoad));
+        List<MemberLoad> destinations = members.stream()
                 .filter(member -> !member.isCongested() && member.isBelowLimit())
-                .min(Comparator.comparingDouble(member -> member.getLoadWith(meanContainerLoad)))
-                .orElse(null);
-        if (leastLoaded == null || leastLoaded.getHandoffCapacity() == 0) {
-            return Optional.empty();
-        }
+                .toList();
+        return destinations.stream()
+                .filter(member -> member.getWeight() >= minReliefWeight
+                        && member.getHandoffCapacity() > 0
+                        && member.getIncomingHandoffCount() < MAX_INCOMING_RELIEF_COUNT)
+                .min(byLoad)
+                .flatMap(destination -> findTransferTo(destination, MemberLoad::needsRelief))
+                .or(() -> destinations.stream()
+                        .min(byLoad)
+                        .filter(destination -> destination.getHandoffCapacity() > 0)
+                        .flatMap(destination -> findTransferTo(destination, source -> !source.needsRelief())));
+    }
+
+    private Optional<Transfer> findTransferTo(MemberLoad leastLoaded, Predicate<MemberLoad> isSource) {
         int leastLoadedIndex = members.indexOf(leastLoaded);
         boolean underloaded = leastLoaded.getLoad() < UNDERLOAD_RATIO * computeMeanLoadWithoutHotMembers();
         for (MemberLoad source :
                 members.subList(leastLoadedIndex + 1, members.size()).reversed()) {
+            if (!isSource.test(source)) {
+                continue;
+            }
             Optional<Transfer> transfer = Optional.empty();
             if (hasHotContainer(source)) {
                 transfer = findEviction(source, leastLoaded);
@@ -154,12 +180,16 @@ final class LoadBalancer {
                 .min(Comparator.comparingDouble(Transfer::getResultingMaxLoad));
     }
 
+    /** While few members have spare capacity, they must not take all that the others would give up. */
     private boolean hasSufficientGain(Transfer transfer) {
         MemberLoad source = transfer.source();
-        return transfer.netLoad()
+        MemberLoad destination = transfer.destination();
+        return (!source.needsRelief()
+                        || destination.getLoad() <= meanLoad
+                        || destination.getLoadWith(transfer.netLoad()) <= OVERLOAD_RATIO * meanLoad)
+                && transfer.netLoad()
                         >= MIN_TRANSFER_RATIO * source.getLoad() * source.getWeight() / source.getContainerCount()
-                && transfer.destination().getLoadWith(transfer.netLoad())
-                        <= source.getLoad() - MIN_GAIN_RATIO * meanLoad;
+                && destination.getLoadWith(transfer.netLoad()) <= source.getLoad() - MIN_GAIN_RATIO * meanLoad;
     }
 
     private void moveContainer(ContainerPlacement container, MemberLoad source, MemberLoad destination) {
@@ -167,6 +197,6 @@ final class LoadBalancer {
         source.remove(container);
         source.recordOutgoingHandoff();
         destination.add(moved);
-        handoffs.add(moved);
+        moves.add(source.isSaturated() ? container.withOwner(destination.getMember()) : moved);
     }
 }

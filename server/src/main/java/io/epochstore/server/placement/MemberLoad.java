@@ -31,7 +31,16 @@ final class MemberLoad {
     }
 
     boolean isCongested() {
-        return placement.availability() == Availability.CONGESTED;
+        return placement.availability() == Availability.CONGESTED || isSaturated();
+    }
+
+    boolean isSaturated() {
+        return placement.availability() == Availability.SATURATED;
+    }
+
+    /** Returns whether the member is slow now, and has less capacity than the others. */
+    boolean needsRelief() {
+        return isCongested() && !hasFullWeight();
     }
 
     Availability getAvailability() {
@@ -96,6 +105,10 @@ final class MemberLoad {
         return containers.first().equals(container);
     }
 
+    int getIncomingHandoffCount() {
+        return incomingHandoffCount;
+    }
+
     /** Returns how many more handoffs to this member may start now. An empty member, whose JVM is likely cold, starts with one. */
     int getHandoffCapacity() {
         int ownedCount = containers.size() - incomingHandoffCount;
@@ -127,11 +140,6 @@ final class MemberLoad {
                 .filter(container -> container.movable() && !container.isMoving())
                 .filter(container -> container.formatVersion() <= destination.getFormatVersion())
                 .toList();
-    }
-
-    /** Returns the containers that are not being handed to this member, by descending load. */
-    List<ContainerPlacement> getSettledContainers() {
-        return containers.stream().filter(container -> !container.isMoving()).toList();
     }
 
     void add(ContainerPlacement container) {

@@ -3,19 +3,16 @@ package io.epochstore.server.placement;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstore.server.placement.ContainerPlacement.NO_MEMBER;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** Computes the next placement of containers: failover first, then the excess of saturated members, then drain, then balancing. */
+/** Computes the next placement of containers: failover first, then drain, then balancing. */
 public final class Placement {
     /** Bounds the concurrent prefetches of one member, so that they do not lengthen each other's stall. */
     static final int MAX_INCOMING_HANDOFFS = 8;
@@ -28,9 +25,6 @@ public final class Placement {
 
     /** A drain waits for a starting member only if no other has less than this share of the mean load. */
     private static final double STARTUP_PENALTY_RATIO = 0.5;
-
-    /** A move costs its target far more than the container's load for some time, so many at once would saturate it too. */
-    private static final int MAX_SHED_CONTAINERS_PER_MEMBER = 2;
 
     private static final int ANY_FORMAT = 0;
 
@@ -83,14 +77,12 @@ public final class Placement {
      *
      * @param current indexed by container id
      * @param liveMembers every member that is not failed
-     * @param spareMembers those that can take the excess of saturated members now
      */
     public static List<ContainerPlacement> planPlacement(
-            List<ContainerPlacement> current, Map<Long, MemberPlacement> liveMembers, Set<Long> spareMembers) {
+            List<ContainerPlacement> current, Map<Long, MemberPlacement> liveMembers) {
         var placement = new Placement(current, liveMembers);
         if (!placement.loads.isEmpty()) {
             boolean assigned = placement.assignUnownedContainers();
-            assigned |= placement.shedExcessLoad(spareMembers);
             placement.drainMembers();
             // A container that this round assigned is not open yet, so it cannot be handed off.
             if (!assigned) {
@@ -133,36 +125,6 @@ public final class Placement {
             }
         }
         return true;
-    }
-
-    /** A handoff would wait for the member's queue, so its largest containers fail over, as long as another member has room. */
-    private boolean shedExcessLoad(Set<Long> spareMembers) {
-        Multiset<Long> receivers = HashMultiset.create();
-        for (MemberLoad source : loads.values()) {
-            if (source.getAvailability() != Availability.SATURATED) {
-                continue;
-            }
-            penalizeColdMembers();
-            // The mean leaves out the source, which is no destination.
-            double balancedLoad = totalLoad / (totalLoad / meanLoad + source.getWeight());
-            for (ContainerPlacement container : source.getSettledContainers()) {
-                if (source.getMeasuredLoad() <= balancedLoad) {
-                    break;
-                }
-                getDestinations(container.formatVersion()).stream()
-                        .filter(member -> spareMembers.contains(member.getMember())
-                                && member.isBelowLimit()
-                                && receivers.count(member.getMember()) < MAX_SHED_CONTAINERS_PER_MEMBER
-                                && member.getLoadWith(container.load()) <= LoadBalancer.OVERLOAD_RATIO * meanLoad)
-                        .min(Comparator.comparingDouble(member -> member.getLoadWith(container.load())))
-                        .ifPresent(destination -> {
-                            source.remove(container);
-                            addToMember(container.withOwner(destination.getMember()), destination);
-                            receivers.add(destination.getMember());
-                        });
-            }
-        }
-        return !receivers.isEmpty();
     }
 
     /** A new process has the least load and the slowest takeovers. It gets no larger share of a failover than a warm one. */
@@ -225,14 +187,23 @@ public final class Placement {
 
     /** Omits the only member of a newer format: a container that it upgraded would have no other member to fail over to. */
     private void balanceLoad() {
-        List<MemberLoad> started = getDestinations(ANY_FORMAT).stream()
+        List<MemberLoad> balanced = loads.values().stream()
+                .filter(member -> member.getAvailability().isDestination() || member.isSaturated())
+                .toList();
+        Map<Integer, Long> readerCountsByFormat = new HashMap<>();
+        List<MemberLoad> started = balanced.stream()
                 .filter(member -> !member.isStarting()
-                        && getDestinations(member.getFormatVersion()).size() > 1)
+                        && readerCountsByFormat.computeIfAbsent(
+                                        member.getFormatVersion(),
+                                        format -> balanced.stream()
+                                                .filter(other -> other.getFormatVersion() >= format)
+                                                .count())
+                                > 1)
                 .toList();
         if (started.stream().noneMatch(member -> member.getAvailability() == Availability.ACCEPTING)) {
             return;
         }
-        for (ContainerPlacement moved : new LoadBalancer(started).planHandoffs()) {
+        for (ContainerPlacement moved : new LoadBalancer(started).planMoves()) {
             containers.set(moved.containerId(), moved);
         }
     }

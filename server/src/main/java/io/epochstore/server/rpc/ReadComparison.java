@@ -4,7 +4,7 @@ import com.google.common.collect.Comparators;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Scheduler;
-import io.epochstore.server.heartbeat.PeerHealth;
+import io.epochstore.server.health.CapacityEstimator;
 import io.epochstore.server.host.ContainerHost;
 import io.epochstore.server.host.HostContext;
 import io.epochstore.server.storehealth.StoreMonitor;
@@ -48,7 +48,7 @@ public final class ReadComparison {
     /** An object that only this node failed to read in the latest comparison. It outlasts the move of its container. */
     private volatile Optional<String> misreadKey = Optional.empty();
 
-    /** Whether this node's commits queue. Its comparisons, which have a lower priority, are then slow too. */
+    /** Whether this node's commits have queued during the current comparison, which has a lower priority and is then slow too. */
     private volatile boolean congested;
 
     /** Confined to the cluster agent's thread. */
@@ -69,7 +69,8 @@ public final class ReadComparison {
 
     /** Starts a comparison if one is due. Call it at each tick of the cluster agent, since a recheck may clear damage soon. */
     public void onTick() {
-        congested = host.summarizeCommits().getPeakDelayMillis() > PeerHealth.CONGESTED_LATENCY_MILLIS;
+        congested = (congested && !comparison.isDone())
+                || host.summarizeCommits().getPeakDelayMillis() > CapacityEstimator.LONG_QUEUE_DELAY_MILLIS;
         if (!comparison.isDone()) {
             return;
         }

@@ -38,7 +38,8 @@ class PositionZnodesTest {
             while (!session.isConnected()) {
                 Thread.sleep(10);
             }
-            var znodes = new PositionZnodes(session, "cluster", () -> ClusterView.createEmpty(2));
+            var znodes =
+                    new PositionZnodes(session, "cluster", () -> ClusterView.createEmpty(2), new ResponseMonitor());
             Register first = znodes.readRegister(0);
             Register second = znodes.readRegister(1);
             assertThat(first.content()).isEqualTo(WitnessRecord.EMPTY);
@@ -69,7 +70,8 @@ class PositionZnodesTest {
             while (!session.isConnected()) {
                 Thread.sleep(10);
             }
-            var znodes = new PositionZnodes(session, "cluster", () -> ClusterView.createEmpty(1));
+            var znodes =
+                    new PositionZnodes(session, "cluster", () -> ClusterView.createEmpty(1), new ResponseMonitor());
             var _ = znodes.readRegister(0);
             server.getZKDatabase()
                     .getNode(ClusterZnodes.getClusterPath("cluster") + "/positions/0")

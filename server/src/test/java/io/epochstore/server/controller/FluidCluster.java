@@ -10,7 +10,9 @@ import io.epochstore.protocol.v1.peer.ProbeResult;
 import io.epochstore.server.assignment.ClusterView;
 import io.epochstore.server.heartbeat.PeerHealth;
 import io.epochstore.server.host.CommitMeter;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The controller with a fluid model of its members: each container has a queue of bytes, and a member serves its queues in
@@ -39,6 +42,17 @@ final class FluidCluster {
     /** After this delay of its queue, the owner is fenced instead. */
     private static final double HANDOFF_TIMEOUT_SECONDS = 2;
 
+    /** The period of each container's checkpoints. */
+    private static final int CHECKPOINT_STEPS = 75;
+
+    /** The most that uploads take from the capacity for commits. The store scheduler lets the log go first. */
+    private static final double MAX_UPLOAD_SHARE = 0.6;
+
+    /** What an upload that fills the link adds to each commit of a member of {@link #FULL_CAPACITY}. */
+    private static final double UPLOAD_DELAY_SECONDS = 0.1;
+
+    private final Shape shape;
+    private final Random random;
     private final Map<Long, Node> nodes = new TreeMap<>();
     private final List<Container> containers = new ArrayList<>();
     private final Map<Long, Member> registrations = new HashMap<>();
@@ -51,6 +65,20 @@ final class FluidCluster {
     private int failoverCount;
     private int handoffCount;
 
+    /**
+     * The size and the irregularity of a cluster.
+     *
+     * @param zipfExponent of 40,000 segments that are hashed to the containers; 0 for demands within 40% of their mean
+     * @param uploadShare the part of a container's demand that is uploaded at its checkpoints, after the commit
+     * @param capacityDeviation the standard deviation of the logarithm of a capacity, which changes within seconds
+     */
+    record Shape(int memberCount, double zipfExponent, double uploadShare, double capacityDeviation) {
+        static final Shape REGULAR = new Shape(MEMBER_COUNT, 0, 0, 0);
+
+        /** About four containers for each member, of which the largest has a member's mean load. */
+        static final Shape FLEET = new Shape(60, 0.7, 0.55, 0.2);
+    }
+
     private static final class Node {
         final CommitMeter meter = new CommitMeter(0);
 
@@ -58,6 +86,8 @@ final class FluidCluster {
         final Queue<Long> probeMillis = EvictingQueue.create(40);
 
         double capacity = FULL_CAPACITY;
+        double capacityNoise;
+        double pendingUploadBytes;
         double addedSecondsAtMeanLoad;
         PeerHealth health = PeerHealth.Missing.UNKNOWN;
     }
@@ -65,6 +95,7 @@ final class FluidCluster {
     private static final class Container {
         double demand;
         double queuedBytes;
+        double liveLogBytes;
         double load;
         long servingMember;
         long openingMember;
@@ -73,8 +104,13 @@ final class FluidCluster {
     }
 
     FluidCluster(long seed) {
-        var random = new Random(seed);
-        for (long member = 1; member <= MEMBER_COUNT; member++) {
+        this(seed, Shape.REGULAR);
+    }
+
+    FluidCluster(long seed, Shape shape) {
+        this.shape = shape;
+        random = new Random(seed);
+        for (long member = 1; member <= shape.memberCount(); member++) {
             nodes.put(member, new Node());
             registrations.put(
                     member,
@@ -85,12 +121,27 @@ final class FluidCluster {
         }
         for (int index = 0; index < CONTAINER_COUNT; index++) {
             containers.add(new Container());
-            containers.getLast().demand = MEAN_LOAD * MEMBER_COUNT / CONTAINER_COUNT * random.nextDouble(0.6, 1.4);
         }
+        distributeDemand(MEAN_LOAD * shape.memberCount());
         runForSeconds(10);
         demandFactor = 1;
         runForSeconds(60);
         clearStatistics();
+    }
+
+    private void distributeDemand(double totalDemand) {
+        if (shape.zipfExponent() == 0) {
+            containers.forEach(
+                    container -> container.demand = totalDemand / CONTAINER_COUNT * random.nextDouble(0.6, 1.4));
+            return;
+        }
+        double[] shares = IntStream.rangeClosed(1, 40_000)
+                .mapToDouble(rank -> Math.pow(rank, -shape.zipfExponent()))
+                .toArray();
+        double totalShare = Arrays.stream(shares).sum();
+        for (double share : shares) {
+            containers.get(random.nextInt(CONTAINER_COUNT)).demand += totalDemand * share / totalShare;
+        }
     }
 
     void setCapacity(long member, double bytesPerSecond) {
@@ -189,6 +240,16 @@ final class FluidCluster {
                     ? TAKEOVER_STEPS
                     : (int) (Math.min(delaySeconds, HANDOFF_TIMEOUT_SECONDS) / STEP_SECONDS)
                             + (delaySeconds > HANDOFF_TIMEOUT_SECONDS ? TAKEOVER_STEPS : 1);
+            if (nodes.containsKey(container.servingMember)) {
+                // The owner abandons its uploads, and the next one repeats them.
+                Node owner = nodes.get(container.servingMember);
+                double abandonedBytes = owner.pendingUploadBytes
+                        * container.demand
+                        / MEAN_LOAD
+                        / getRelativeLoad(container.servingMember);
+                owner.pendingUploadBytes -= abandonedBytes;
+                container.liveLogBytes += abandonedBytes;
+            }
             container.servingMember = 0;
             container.openingMember = member;
         } else if (--container.remainingSteps <= 0 && container.openingMember != 0) {
@@ -214,14 +275,25 @@ final class FluidCluster {
                 .filter(container -> container.servingMember == member && container.remainingSteps > -CATCH_UP_STEPS)
                 .mapToDouble(container -> moveCostFactor * demandFactor * container.demand)
                 .sum();
-        double capacity = Math.max(node.capacity / 4, node.capacity - moveCost);
+        node.capacityNoise = 0.95 * node.capacityNoise + 0.31 * shape.capacityDeviation() * random.nextGaussian();
+        double currentCapacity = node.capacity * Math.exp(node.capacityNoise);
+        double capacity = Math.max(currentCapacity / 4, currentCapacity - moveCost);
+        double commitShare = 1 - shape.uploadShare();
+        double uploadedBytes = Math.min(
+                node.pendingUploadBytes,
+                Math.max(
+                        MAX_UPLOAD_SHARE * capacity * STEP_SECONDS,
+                        capacity * STEP_SECONDS - commitShare * queuedBytes));
+        node.pendingUploadBytes -= uploadedBytes;
+        double uploadDelaySeconds = uploadedBytes > 0 ? UPLOAD_DELAY_SECONDS * FULL_CAPACITY / currentCapacity : 0;
+        capacity = (capacity - uploadedBytes / STEP_SECONDS) / commitShare;
         double servedFraction = Math.min(1, capacity * STEP_SECONDS / Math.max(1, queuedBytes));
         double demand = containers.stream()
                 .filter(container -> container.servingMember == member)
                 .mapToDouble(container -> demandFactor * container.demand)
                 .sum();
         double queueSeconds = (1 - servedFraction) * queuedBytes / Math.max(demand, capacity);
-        double commitSeconds = COMMIT_SECONDS + node.addedSecondsAtMeanLoad * demand / MEAN_LOAD;
+        double commitSeconds = COMMIT_SECONDS + uploadDelaySeconds + node.addedSecondsAtMeanLoad * demand / MEAN_LOAD;
         long nodeDelayMillis = Math.round(1000 * (commitSeconds + queueSeconds));
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder();
         List<CommitMeter.Sample> samples = new ArrayList<>();
@@ -234,6 +306,12 @@ final class FluidCluster {
             long delayMillis = Math.round(1000 * (commitSeconds + computeQueueSeconds(container)));
             bytesByDelayMillis.merge(delayMillis / 20 * 20, servedBytes, Double::sum);
             container.queuedBytes -= servedBytes;
+            container.liveLogBytes += shape.uploadShare() * servedBytes;
+            if (container.remainingSteps == 0
+                    || (nowNanos / ClusterAgent.TICK_INTERVAL.toNanos() + 37L * containerId) % CHECKPOINT_STEPS == 0) {
+                node.pendingUploadBytes += container.liveLogBytes;
+                container.liveLogBytes = 0;
+            }
             container.load += (servedBytes / STEP_SECONDS - container.load) * STEP_SECONDS / 10;
             if (servedBytes > 0) {
                 samples.add(
@@ -248,7 +326,7 @@ final class FluidCluster {
                     .getPositionBuilder()
                     .setEpoch(container.epoch);
         }
-        node.meter.recordTick(samples, nowNanos);
+        node.meter.recordTick(samples, Duration.ZERO, nowNanos);
         node.probeMillis.add(nodeDelayMillis);
         heartbeat
                 .addProbesBuilder()

@@ -5,7 +5,6 @@ import static io.epochstore.server.controller.FluidCluster.MEAN_LOAD;
 import static io.epochstore.server.controller.FluidCluster.MEMBER_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.peer.Exclusion;
 import java.util.List;
 import java.util.Random;
@@ -55,12 +54,13 @@ class SaturationTest {
         List<Long> members = List.of(2L, 3L, 5L, 7L, 11L, 13L);
         members.forEach(member -> cluster.setAddedDelay(member, 0.33));
         cluster.runForSeconds(60);
-        assertThat(members).map(cluster::getRelativeLoad).allMatch(load -> load > 0.5 && load < 0.8);
+        assertThat(members).map(cluster::getRelativeLoad).allMatch(load -> load > 0.25 && load < 0.55);
         assertThat(cluster.getFailoverCount()).isZero();
         cluster.clearStatistics();
 
         cluster.runForSeconds(300);
         assertThat(cluster.getHandoffCount()).isLessThan(10);
+        assertThat(cluster.getDelayMillis(0.99)).isLessThan(300);
     }
 
     @Test
@@ -144,10 +144,7 @@ class SaturationTest {
     void movesEndAfterABurstOnMembersWithLittleSpareCapacity() {
         runBurst(1.2 * MEAN_LOAD);
 
-        KnownBug.expectFailure(
-                "bug-backlog-outlasts-burst",
-                () -> assertThat(cluster.getFailoverCount() + cluster.getHandoffCount())
-                        .isZero());
+        assertThat(cluster.getFailoverCount() + cluster.getHandoffCount()).isZero();
     }
 
     /** Runs a burst of 20 s, and leaves the statistics of the tenth minute after it. */

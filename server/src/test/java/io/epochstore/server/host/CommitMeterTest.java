@@ -13,6 +13,7 @@ class CommitMeterTest {
     private static final Sample SLOW = new Sample(900, 1_000, true, 1_000);
 
     private final CommitMeter meter = new CommitMeter(0);
+    private Duration schedulingDelay = Duration.ZERO;
     private long nowNanos;
 
     @Test
@@ -42,16 +43,35 @@ class CommitMeterTest {
     }
 
     @Test
-    void idleNodeForgetsItsDelay() {
-        assertThat(runTicks(100, SLOW).getMeanDelayMillis()).isGreaterThan(800);
-        assertThat(runTicks(7)).isEqualTo(CommitSummary.getDefaultInstance());
-        assertThat(runTicks(7, FAST).getMeanDelayMillis()).isLessThanOrEqualTo(100);
+    void idleNodeForgetsItsDelayGradually() {
+        assertThat(runTicks(300, SLOW).getMeanDelayMillis()).isGreaterThan(800);
+        assertThat(runTicks(7).getPeakDelayMillis()).isZero();
+        assertThat(runTicks(7).getMeanDelayMillis()).isGreaterThan(700);
+        assertThat(runTicks(600)).isEqualTo(CommitSummary.getDefaultInstance());
+    }
+
+    @Test
+    void onePauseHardlyRaisesTheMeanDelay() {
+        runTicks(600, FAST);
+        schedulingDelay = Duration.ofSeconds(2);
+        runTicks(1, FAST);
+        schedulingDelay = Duration.ZERO;
+
+        assertThat(runTicks(3, new Sample(2_100, 1_000, true, 1_000)).getMeanDelayMillis())
+                .isLessThan(130);
+    }
+
+    @Test
+    void lastingSchedulingDelayRaisesTheMeanDelayOfFastCommits() {
+        schedulingDelay = Duration.ofMillis(25);
+
+        assertThat(runTicks(600, FAST).getMeanDelayMillis()).isEqualTo(200);
     }
 
     private CommitSummary runTicks(int tickCount, Sample... samples) {
         for (int tick = 0; tick < tickCount; tick++) {
             nowNanos += Duration.ofMillis(200).toNanos();
-            meter.recordTick(List.of(samples), nowNanos);
+            meter.recordTick(List.of(samples), schedulingDelay, nowNanos);
         }
         return meter.summarizeTicks();
     }

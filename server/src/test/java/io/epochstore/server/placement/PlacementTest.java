@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -164,7 +163,7 @@ class PlacementTest {
 
         var accepting = new MemberPlacement(Availability.ACCEPTING, Uptime.WARM, 1, 0, ContainerLimits.UNLIMITED);
 
-        assertThat(Placement.planPlacement(moving, Map.of(2L, accepting, 3L, accepting), Set.of()))
+        assertThat(Placement.planPlacement(moving, Map.of(2L, accepting, 3L, accepting)))
                 .containsExactly(new ContainerPlacement(0, 3, NO_MEMBER, 1, true, 0));
     }
 
@@ -264,8 +263,7 @@ class PlacementTest {
                                     uptimes.getOrDefault(member, Uptime.WARM),
                                     weights.getOrDefault(member, 1.0),
                                     0,
-                                    ContainerLimits.UNLIMITED)),
-                    Set.of());
+                                    ContainerLimits.UNLIMITED)));
         }
 
         /** Plans until nothing changes, and returns the number of handoffs. */

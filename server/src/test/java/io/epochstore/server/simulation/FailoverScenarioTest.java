@@ -10,6 +10,8 @@ import io.epochstore.core.format.layout.FenceKey;
 import io.epochstore.knownbug.KnownBug;
 import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.protocol.Routing;
+import io.epochstore.protocol.v1.peer.Assignment;
+import io.epochstore.protocol.v1.peer.ContainerEntry;
 import io.epochstore.protocol.v1.peer.Exclusion;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Cancellable;
@@ -77,6 +79,28 @@ class FailoverScenarioTest {
                     run.measureLatency(run.getWorkload().lookUpFirstSegment());
             assertThat(run.getScheduler().await(latency)).isLessThan(MAX_CALL_LATENCY);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void crashWithSlowZooKeeperWritesCausesOneFailover(long seed) {
+        History history = ClusterSimulation.runScript(seed, 3, run -> {
+            SimulatedCluster cluster = run.getCluster();
+            cluster.getZooKeeper().setSyncDelay(Duration.ofMillis(2_500));
+            run.getScheduler().sleep(Duration.ofSeconds(10));
+            Cancellable crash = run.crashNode(run.getFirstSegmentOwner());
+            run.getScheduler().sleep(Duration.ofSeconds(20));
+            Assignment recovered = cluster.getAssignments().getAssignment();
+
+            run.getScheduler().sleep(Duration.ofSeconds(40));
+
+            assertThat(recovered.getContainersList()).allMatch(ContainerEntry::getServing);
+            assertThat(cluster.getAssignments().getAssignment().getWriteCount()).isEqualTo(recovered.getWriteCount());
+            cluster.getZooKeeper().setSyncDelay(Duration.ZERO);
+            crash.cancel();
+        });
+
+        assertThat(history.getEvents(Failover.class)).hasSize(1);
     }
 
     @ParameterizedTest
@@ -254,8 +278,9 @@ class FailoverScenarioTest {
         });
     }
 
-    @Test
-    void slowReadOfAnOwnerWhoseCommitsQueueIsNoWrongRead() {
+    @ParameterizedTest
+    @ValueSource(ints = {700, 1_500})
+    void slowReadOfAnOwnerWhoseCommitsQueueIsNoWrongRead(int logMillis) {
         runWithStoredPayload((run, read) -> {
             String owner = run.getFirstSegmentOwner();
             Scheduler scheduler = run.getScheduler();
@@ -267,7 +292,7 @@ class FailoverScenarioTest {
                     }));
             run.getCluster().getStore().setFaultInjector(request -> {
                 if (request.key().contains("/log/") && request.key().matches("c\\d.*")) {
-                    return deferFault.apply(Duration.ofMillis(1_500), new StoreFault.None());
+                    return deferFault.apply(Duration.ofMillis(logMillis), new StoreFault.None());
                 }
                 if (!request.clientName().equals(owner) || !request.key().contains("/segment/")) {
                     return new StoreFault.None();

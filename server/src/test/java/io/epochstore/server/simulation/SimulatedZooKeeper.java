@@ -50,6 +50,7 @@ final class SimulatedZooKeeper {
     private long lastSessionId;
     private @Nullable Endpoint endpoint;
     private boolean writeResponsesLost;
+    private Duration syncDelay = Duration.ZERO;
 
     record StoredZnode(Znode content, long ephemeralOwner) {}
 
@@ -77,6 +78,15 @@ final class SimulatedZooKeeper {
 
     boolean areWriteResponsesLost() {
         return writeResponsesLost;
+    }
+
+    /** Delays the response to each update of znodes, and thus the later responses of its session. */
+    void setSyncDelay(Duration delay) {
+        syncDelay = delay;
+    }
+
+    Duration getSyncDelay() {
+        return syncDelay;
     }
 
     void startServer(Snapshot snapshot) {

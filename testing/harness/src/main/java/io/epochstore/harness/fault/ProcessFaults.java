@@ -22,8 +22,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The faults that need control of the processes of a {@link LocalCluster}. */
 final class ProcessFaults {
@@ -116,7 +116,8 @@ final class ProcessFaults {
         try (var _ = limitBandwidth(cluster.getNodes(), fault.multiplier())) {
             startOnNodes(fault, node -> {
                 try (var _ = limitBandwidth(List.of(node), (1 - fault.fraction()) * fault.multiplier())) {
-                    RandomGenerator random = Seeds.createRandom(context.workload().seed(), node.getId());
+                    RandomGenerator random =
+                            Seeds.createRandom(context.workload().seed(), node.getId());
                     slowDownNode(fault, node, () -> random.nextDouble(0.5, 1.5) * MEAN_CPU_STEAL_PERIOD_SECONDS);
                 }
             });
