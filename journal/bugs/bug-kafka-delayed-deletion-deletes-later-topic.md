@@ -1,8 +1,11 @@
-# A delayed `DeleteTopics` deletes a later topic
+# A delayed `DeleteTopics` deleted a later topic (narrowed)
 
-Open.
-
-- **Found by** review of [the catalog's fencing](../decisions/kafka-catalog-fencing.md).
-- **Symptom.** The network delays a `DeleteTopics` on a connection that stays open. Its client repeats it on another connection, creates the topic again and produces. The first request then deletes the new topic with its records. [Undo](../../docs/data-protection.md#undo) recovers them for 24 hours.
-- **Cause.** The request names its topic by name and has no send time, so a node cannot tell it from a new request.
-- **Test.** `KafkaKnownBugTest.delayedDeletionDoesNotDeleteALaterTopic`, an expected failure. It models the delay by writing the request late, on a connection that is older than the second topic.
+- **Found by** a model's review of [the catalog's fencing](../decisions/kafka-catalog-fencing.md).
+- **Symptom.** The network delayed a `DeleteTopics` on a connection that stayed open. Its client repeated it on another connection, created the topic again and produced. The first request then deleted the new topic with its records.
+- **Cause.** The request names its topic by name and has no send time. By the code, delayed changes of settings and of the partition count hit the later topic too.
+- **Fix.** The previous response of the connection bounds the send time. The catalog stores when a name last passed from a deleted topic to an active one. If that is later, the node refuses the request, and only a client that still waits repeats it.
+- **Cost.** One more read of the catalog for each such request. The Java client repeats it by itself. With confluent-kafka 2.14.0 and kafka-python 2.3.0, the caller got one error, and its second call succeeded.
+- **Limits.** The two nodes' clocks must differ by less than the time between the request and the creation. Format 9 and earlier neither store nor check the time.
+- **Open.** The delayed request can still delete the *first* topic of its name, as after "delete if it exists, then create". It has the same bytes, on a connection with the same history, as a timely request for a topic that another client has just created.
+  Only a repetition distinguishes the two, and two of three clients would then fail an ordinary deletion.
+- **Tests.** `KafkaDamageTest`: `delayedDeletionDoesNotDeleteALaterTopic`, `idleAdminClientChangesATopicThatAnotherHasCreatedAgain`, and the expected failure `delayedDeletionDoesNotDeleteTheFirstTopicOfItsName`.

@@ -1,9 +1,8 @@
-# A native change of a partition's retention succeeds, and is then reverted
+# A native change of a partition's retention succeeded, and was then reverted
 
-Open.
-
-- **Found by** review of [the catalog's fencing](../decisions/kafka-catalog-fencing.md).
-- **Symptom.** `SetRetention` on the segment of a Kafka partition succeeds. Within about 20 s the topic's settings replace the policy, so a caller who has lengthened it can still see records expire.
-- **Cause.** A container refuses native appends, seals and attribute updates of a partition, but not this request.
-- **Workaround.** Change `retention.ms` or `retention.bytes` of the topic.
-- **Test.** `KafkaKnownBugTest.nativeRetentionChangeOfAPartitionIsRefused`, an expected failure. It checks the missing refusal, not the replacement.
+- **Found by** a model's review of [the catalog's fencing](../decisions/kafka-catalog-fencing.md).
+- **Symptom.** `SetRetention` on the segment of a Kafka partition succeeded. Within about 20 s the topic's settings replaced the policy, so a caller who had lengthened it could still see records expire.
+- **Cause.** A container refused native appends, seals and attribute updates of a partition, but not this request.
+- **Fix.** It refuses a policy that differs from the limits of the partition's active topic (`PartitionGuard`). Refusing all would break the recovery of a deleted topic by released tools. A node's own calls skip the check.
+- **Cost.** A native change of a partition waits for the list of topics.
+- **Tests.** `KafkaDamageTest.nativeRetentionChangeOfAPartitionIsRefused`, `TopicCatalogTest.nativeRequestsCannotDamageAPartition`.

@@ -1,9 +1,9 @@
-# A consumer that runs through a restore skips records
+# A consumer that ran through a restore skipped records (narrowed)
 
-Open.
-
-- **Found by** review of the fix for committed offsets after a repair or restore.
-- **Symptom.** A consumer is at offset 10, and the cluster is restored to 5 records. Producers add 10 more before its next fetch. It continues at 10 without an error, and never gets the new records 5 to 9. By the code, a repair that shortens a partition has the same effect.
-- **Cause.** A node lowers committed offsets, but a running consumer keeps its position in its own memory. A Kafka client detects a truncation by leader epochs, which a node does not provide.
-- **Workaround.** Restart the consumers after a repair or restore.
-- **Test.** `KafkaKnownBugTest.runningConsumerSkipsNoRecordAfterARestore`, an expected failure.
+- **Found by** a model's review of the fix for committed offsets after a repair or restore.
+- **Symptom.** A consumer was at offset 10, and the cluster was restored to 5 records. Producers added 10 more before its next fetch. It continued at 10 without an error, and never got the new records 5 to 9.
+- **Cause.** A running consumer keeps its position in its own memory. A Kafka client detects a truncation by leader epochs, which a node did not provide.
+- **Fix.** [Leader epochs](../decisions/kafka-leader-epochs.md), with `OffsetForLeaderEpoch`.
+- **Cost.** A consumer validates its position after each change of the leader, and when it starts from a committed offset: one linearizable read.
+- **Open.** A consumer that has no epoch for its position never asks. Its fetch has the same bytes as that of a consumer that has read the new records, so no answer is right for both. Only offsets that are never reused would help, and they would have gaps.
+- **Test.** `KafkaRestoreTest.runningConsumerSkipsNoRecordAfterARestore`, whose last assertion is an expected failure; `PartitionEpochsTest`.

@@ -23,4 +23,4 @@ All were compared on paper; none was timed.
 ## Limits
 
 - `OffsetFetch` is unavailable while a requested partition is. A repair happens exactly then, so the stored offset is no safe substitute.
-- A consumer that keeps running through a repair or restore keeps its position in memory. Leader epochs would let it detect the divergence.
+- A consumer that keeps running through a repair or restore keeps its position in memory. [Leader epochs](kafka-leader-epochs.md) let most clients detect the divergence.

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -116,6 +117,11 @@ public final class SegmentRestore {
 
     /** Restores the segment as {@code name}. Blocks. A failure leaves a prefix of its bytes. */
     public Result restoreSegment(String name) {
+        return restoreSegment(name, UnaryOperator.identity());
+    }
+
+    /** Like the other overload, but stores the result of {@code reviseAttribute} for each attribute. */
+    public Result restoreSegment(String name, UnaryOperator<Attribute> reviseAttribute) {
         SegmentTarget.Copy copy = beginImport(name);
         long segmentId = copy.segmentId();
         if (!copy.open()) {
@@ -131,7 +137,7 @@ public final class SegmentRestore {
         scanParts().skip(writer.getAppliedCount()).forEach(part -> progress.addPlanned(part.length()));
         appendParts(scanParts().skip(writer.getAppliedCount()), writer);
         importCommitTimes(segmentId);
-        importAttributes(segmentId);
+        importAttributes(segmentId, reviseAttribute);
         importWriters(segmentId);
         RetentionPolicy retention =
                 wouldRemoveBytes(segment.retention()) ? RetentionPolicy.KEEP_ALL : segment.retention();
@@ -270,13 +276,14 @@ public final class SegmentRestore {
         }
     }
 
-    private void importAttributes(long segmentId) {
+    private void importAttributes(long segmentId, UnaryOperator<Attribute> reviseAttribute) {
         List<Attribute> batch = new ArrayList<>();
         long batchBytes = 0;
         Iterator<Attribute> attributes = version.getRows()
                 .getAttributes()
                 .scanSegment(segment.segmentId())
                 .filter(attribute -> !attribute.isExpired(segment.startOffset()))
+                .map(reviseAttribute)
                 .iterator();
         while (attributes.hasNext()) {
             batch.add(attributes.next());

@@ -51,11 +51,11 @@ public final class KafkaProvider implements ExtensionProvider {
         var catalog = new TopicCatalog(segments, environment);
         var containers = new LocalContainers(node.appends().router().restrictToScope(NameScope.KAFKA), cluster);
         var topics = new TopicCache(catalog, environment, node.heapBytes() / TOPIC_CACHE_DIVISOR);
+        var retentionFilter = new TopicRetentionFilter(catalog, environment.scheduler());
         node.context()
                 .factory()
                 .setPartitionGuard(new PartitionGuard(
-                        new TopicRetentionFilter(catalog, environment.scheduler()),
-                        new BatchBoundaries(environment.scheduler())));
+                        retentionFilter, new BatchBoundaries(environment.scheduler()), retentionFilter));
         var topicMonitor = new TopicMonitor(
                 catalog,
                 containers::getRunningContainers,

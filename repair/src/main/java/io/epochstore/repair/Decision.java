@@ -1,7 +1,10 @@
 package io.epochstore.repair;
 
+import io.epochstore.core.api.Attribute;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** An operator's answer to what a repair could not prove. It commits like a repair, and only in an undamaged container. */
 public sealed interface Decision {
@@ -18,8 +21,18 @@ public sealed interface Decision {
      * Ends the suspension of each segment whose name {@code isSelected}.
      *
      * @param keepsRetention whether the last known retention policy stays, although it may be outdated
+     * @param attributeRevisions by segment name, the replacement of each attribute of a segment on whose attributes nodes act
      */
-    record Resolve(Predicate<String> isSelected, Action action, boolean keepsRetention) implements Decision {}
+    record Resolve(
+            Predicate<String> isSelected,
+            Action action,
+            boolean keepsRetention,
+            Map<String, UnaryOperator<Attribute>> attributeRevisions)
+            implements Decision {
+        public Resolve(Predicate<String> isSelected, Action action, boolean keepsRetention) {
+            this(isSelected, action, keepsRetention, Map.of());
+        }
+    }
 
     /** Makes a suspended segment of each stored id in lost+found that {@code isSelected}, and whose bytes have proved offsets. */
     record Adopt(LongPredicate isSelected) implements Decision {}

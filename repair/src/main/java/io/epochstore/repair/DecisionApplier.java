@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.core.format.metadata.AttributeTables;
 import io.epochstore.core.format.metadata.LostAndFoundRow;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.RuleSet;
@@ -89,13 +90,13 @@ final class DecisionApplier {
     }
 
     /** Must follow the rebuild of the extents, which can still lengthen a suspended segment. */
-    void resolveSegments(Decision.Resolve resolve) {
+    void resolveSegments(Decision.Resolve resolve, AttributeTables.Batch attributes) {
         segments.listLiveSegments().stream()
                 .filter(segment -> segment.getStoredSuspension() != Suspension.NONE
                         && segment.findName().filter(resolve.isSelected()).isPresent())
                 .filter(segment -> resolve.action() != Decision.Action.DELETE
                         || segment.findName().filter(rules::isHeld).isEmpty())
-                .forEach(segment -> resolveSegment(segment, resolve));
+                .forEach(segment -> resolveSegment(segment, resolve, attributes));
     }
 
     /** Must follow the rebuild of the extents. Has no effect if another repair or this rebuild has added a reason to refuse it. */
@@ -138,13 +139,20 @@ final class DecisionApplier {
                 && adopt.isSelected().test(row.segmentId());
     }
 
-    private void resolveSegment(SegmentDraft segment, Decision.Resolve resolve) {
+    private void resolveSegment(SegmentDraft segment, Decision.Resolve resolve, AttributeTables.Batch attributes) {
         resolvedRows.add(segment.toRow());
         if (resolve.action() == Decision.Action.REOPEN
                 && segment.getSuspension() == Suspension.APPENDS
                 && !segment.isSealed()) {
             renewedIds.add(segment.getId());
         }
+        segment.findName()
+                .map(resolve.attributeRevisions()::get)
+                .ifPresent(revision -> attributes
+                        .scanSegment(segment.getId())
+                        .map(revision)
+                        .toList()
+                        .forEach(attribute -> attributes.putAttribute(segment.getId(), attribute)));
         segment.resolve(resolve);
     }
 }

@@ -146,7 +146,7 @@ final class Rebuild {
         writer.writeExtents(extents);
         segments.assignSubstituteNames(context::routesToContainer);
         switch (findDecision()) {
-            case Decision.Resolve resolve -> decider.resolveSegments(resolve);
+            case Decision.Resolve resolve -> decider.resolveSegments(resolve, output.getAttributes());
             case Decision.Release release -> decider.release(release);
             case null, default -> {}
         }

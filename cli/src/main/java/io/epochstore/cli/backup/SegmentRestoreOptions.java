@@ -12,17 +12,21 @@ import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;
 import io.epochstore.cli.recovery.KafkaTopicRecovery;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.metadata.ImportState;
 import io.epochstore.core.format.metadata.MetadataView;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.core.format.metadata.Suspension;
+import io.epochstore.kafka.topic.OutdatedCatalog;
 import io.epochstore.protocol.Routing;
+import io.epochstore.runtime.Clock;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -75,7 +79,7 @@ final class SegmentRestoreOptions {
                 .toList();
         try (EpochstoreClient client = connection.connectClient();
                 var _ = copy.startReporter()) {
-            Map<String, SegmentRestore> restores = new LinkedHashMap<>();
+            SequencedMap<String, SegmentRestore> restores = new LinkedHashMap<>();
             for (Source source : sources) {
                 SegmentRow segment = applyOptions(source.segment());
                 restores.put(
@@ -89,8 +93,14 @@ final class SegmentRestoreOptions {
                                 copy.getProgress()));
             }
             restores.forEach((name, restore) -> restore.verifyName(name));
+            // The list of topics is compared with their partitions, so it follows those.
+            Optional.ofNullable(restores.get(KafkaSegments.CATALOG_NAME))
+                    .ifPresent(catalog -> restores.putLast(KafkaSegments.CATALOG_NAME, catalog));
             restores.forEach((name, restore) -> {
-                SegmentRestore.Result result = restore.restoreSegment(name);
+                SegmentRestore.Result result = name.equals(KafkaSegments.CATALOG_NAME)
+                        ? restoreCatalog(
+                                restore, client, repository.getEnvironment().clock(), printer)
+                        : restore.restoreSegment(name);
                 printer.printResult(
                         result,
                         "%s segment %s from backup %s, with id %s and the offsets %s to %s%s"
@@ -113,6 +123,22 @@ final class SegmentRestoreOptions {
                     name -> findSegment(repository, backup, name).isEmpty(),
                     printer);
         }
+    }
+
+    private SegmentRestore.Result restoreCatalog(
+            SegmentRestore restore, EpochstoreClient client, Clock clock, ResultPrinter printer) {
+        var catalog = new OutdatedCatalog(clock, /* keepsLimits= */ false);
+        if (!keepAll) {
+            client.listSegments(KafkaSegments.PARTITION_PREFIX)
+                    .forEach(segment -> catalog.addSegment(
+                            segment.name(),
+                            new RetentionPolicy(
+                                    segment.retention().maxAgeMillis(),
+                                    segment.retention().maxSizeBytes())));
+        }
+        SegmentRestore.Result result = restore.restoreSegment(KafkaSegments.CATALOG_NAME, catalog::reviseAttribute);
+        catalog.describeRemovedLimits().forEach(message -> printer.printResult(Map.of("kafkaTopic", message), message));
+        return result;
     }
 
     private SegmentRow applyOptions(SegmentRow segment) {

@@ -10,7 +10,7 @@ import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.kafka.topic.SegmentPrefix;
 import io.epochstore.kafka.topic.TopicRecovery;
 import io.epochstore.kafka.topic.TopicRecovery.Result;
-import io.epochstore.runtime.Scheduler;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.SystemEnvironment;
 import io.grpc.Deadline;
 import java.util.ArrayList;
@@ -59,8 +59,8 @@ public final class KafkaTopicRecovery {
         if (prefixes.isEmpty()) {
             return List.of();
         }
-        Scheduler scheduler = SystemEnvironment.create().scheduler();
-        var recovery = new TopicRecovery(new ClientSegmentAccess(client, scheduler), scheduler);
+        Environment environment = SystemEnvironment.create();
+        var recovery = new TopicRecovery(new ClientSegmentAccess(client, environment.scheduler()), environment);
         try {
             Predicate<SegmentPrefix> losesBytes = prefix -> recovery.findPendingRetention(prefix, NO_DEADLINE)
                     .filter(policy -> segmentNames.stream()

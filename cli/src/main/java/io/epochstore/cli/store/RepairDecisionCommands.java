@@ -7,9 +7,11 @@ import io.epochstore.cli.config.StoreOption;
 import io.epochstore.cli.output.CommandFailedException;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.cli.output.ResultPrinter;
+import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.metadata.LostAndFoundRow;
+import io.epochstore.kafka.topic.OutdatedCatalog;
 import io.epochstore.protocol.Routing;
 import io.epochstore.repair.Decision;
 import io.epochstore.repair.RepairOptions;
@@ -24,6 +26,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -114,7 +117,8 @@ final class RepairDecisionCommands {
 
         @Option(
                 names = "--keep-retention",
-                description = "Apply the last known retention policy, which may be outdated. By default it is cleared.")
+                description =
+                        "Apply the last known retention limits, also of Kafka topics, which may be outdated. By default they are cleared.")
         private boolean keepsRetention;
 
         /** Exactly one of these options is given. */
@@ -153,14 +157,24 @@ final class RepairDecisionCommands {
                         .collect(Collectors.toSet());
                 names.forEach(name ->
                         requireFound(suspendedNames.contains(name), "no suspended segment is called '" + name + "'"));
-                commitDecision(
-                        target,
-                        new Decision.Resolve(
-                                name -> selectsAll || selectedNames.contains(name), action.toAction(), keepsRetention),
-                        selectsAll ? Optional.empty() : Optional.of(containerIds),
-                        summary -> "%s %d segments"
-                                .formatted(
-                                        summary.dryRun() ? "Would resolve" : "Resolved", summary.resolvedSegments()));
+                var catalog = new OutdatedCatalog(target.environment().clock(), keepsRetention);
+                try {
+                    commitDecision(
+                            target,
+                            new Decision.Resolve(
+                                    name -> selectsAll || selectedNames.contains(name),
+                                    action.toAction(),
+                                    keepsRetention,
+                                    Map.of(KafkaSegments.CATALOG_NAME, catalog::reviseAttribute)),
+                            selectsAll ? Optional.empty() : Optional.of(containerIds),
+                            summary -> "%s %d segments"
+                                    .formatted(
+                                            summary.dryRun() ? "Would resolve" : "Resolved",
+                                            summary.resolvedSegments()));
+                } finally {
+                    // The catalog's container may have committed before another one failed.
+                    catalog.describeRemovedLimits().forEach(runner::printReport);
+                }
             }
         }
     }

@@ -1,6 +1,5 @@
 package io.epochstore.cli.store;
 
-import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.format.metadata.Suspension;
 import io.epochstore.repair.RepairReport;
@@ -91,12 +90,6 @@ final class ReportLines {
                                 segment.name(),
                                 segment.length(),
                                 formatRetention(segment.retention()))));
-        if (report.resolvedSegments().stream()
-                .anyMatch(segment -> segment.name().equals(KafkaSegments.CATALOG_NAME))) {
-            lines.add(
-                    "UNCERTAIN Kafka topics: their retention.ms and retention.bytes may be outdated, and replace the longer"
-                            + " limits of their partitions after 'epochstore repair release'; correct them before that");
-        }
         report.renewedSegments()
                 .forEach(segment ->
                         lines.add("RENEWED segment %d '%s': its id is %d from now on, and the old one ends at offset %d"

@@ -27,6 +27,7 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -80,6 +81,15 @@ record KafkaApiRule(Access access, boolean isAudited, ApiMessage request) {
                                 .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
                                         .setName(TOPIC)
                                         .setPartitions(List.of(new ListOffsetsRequestData.ListOffsetsPartition())))));
+            case OFFSET_FOR_LEADER_EPOCH -> {
+                var request = new OffsetForLeaderEpochRequestData();
+                request.topics()
+                        .add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
+                                .setTopic(TOPIC)
+                                .setPartitions(
+                                        List.of(new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition())));
+                yield new KafkaApiRule(Access.TOPIC_DENIED, false, request);
+            }
             // Only the creation of a topic is audited.
             case METADATA ->
                 new KafkaApiRule(

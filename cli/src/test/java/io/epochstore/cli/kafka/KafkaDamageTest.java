@@ -6,11 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Sets;
 import io.epochstore.cli.Main;
 import io.epochstore.cli.RunningCluster;
 import io.epochstore.cli.output.ExitCodes;
+import io.epochstore.client.RetentionPolicy;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.core.api.KafkaSegments;
+import io.epochstore.core.format.layout.ChunkKey;
+import io.epochstore.emulator.control.EmulatorClient;
+import io.epochstore.emulator.control.FaultAction;
+import io.epochstore.emulator.control.FaultRule;
+import io.epochstore.knownbug.KnownBug;
+import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.protocol.Routing;
 import java.io.IOException;
@@ -20,11 +28,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -111,20 +123,133 @@ class KafkaDamageTest {
 
     @Test
     void partitionKeepsItsLongerLimitUntilTheRepairOfTheCatalogIsReleased() throws Exception {
-        String topic = clients.createTopic("repaired", 1, Map.of("retention.ms", "3600000"))
-                .getFirst()
-                .topic();
+        List<TopicPartition> partitions = clients.createTopic("repaired", 1, Map.of("retention.ms", "3600000"));
+        String topic = partitions.getFirst().topic();
+        clients.produceRecords(partitions, 1);
         String store = "--store=" + cluster.processes().getStoreUri();
         repairCatalogContainer(store);
-        // The state after the loss of the entry that lengthened the limit.
-        runSegmentCommand(0, "retention", listPartitions(topic).getFirst().name(), "--max-age=2h");
+        // The copy has no limit, as after the loss of the entry that removed it.
+        String name = listPartitions(topic).getFirst().name();
+        runSegmentCommand(0, "delete", name, "--yes");
+        runSegmentCommand(0, "recover", name);
 
-        changeOtherSetting(topic, "5000");
-        assertThat(listPartitions(topic).getFirst().retention().maxAgeMillis()).isEqualTo(7_200_000);
+        clients.changeSetting(topic, "max.message.bytes", "5000");
+        assertThat(listPartitions(topic).getFirst().retention().maxAgeMillis()).isZero();
 
         runCommand(0, "repair", "release", store);
-        changeOtherSetting(topic, "6000");
+        clients.changeSetting(topic, "max.message.bytes", "6000");
         assertThat(listPartitions(topic).getFirst().retention().maxAgeMillis()).isEqualTo(3_600_000);
+    }
+
+    /** The topic's settings replace the policy of a partition, so a successful change would not last. */
+    @Test
+    void nativeRetentionChangeOfAPartitionIsRefused() throws Exception {
+        String topic = clients.createTopic("retention", 1, Map.of("retention.ms", "3600000"))
+                .getFirst()
+                .topic();
+        SegmentInfo segment = listPartitions(topic).getFirst();
+
+        assertThatThrownBy(cluster.client().setRetention(segment.segmentId(), RetentionPolicy.KEEP_ALL)::join)
+                .hasMessageContaining("change retention.ms or retention.bytes of the topic");
+
+        assertThat(listPartitions(topic)).containsExactly(segment);
+    }
+
+    /** The request of the first connection arrives after its client has repeated the deletion and created the topic again. */
+    @Test
+    void delayedDeletionDoesNotDeleteALaterTopic() throws Exception {
+        TopicPartition partition = clients.createTopic("delayed", 1, Map.of()).getFirst();
+        try (var delayedConnection = RawKafkaConnection.connectToLeader(clients, partition);
+                Admin admin = clients.createAdmin()) {
+            clients.recreateTopics(List.of(partition.topic()));
+            clients.produceRecords(List.of(partition), 1);
+
+            assertThat(delayedConnection.deleteTopic(partition.topic())).isEqualTo(Errors.THROTTLING_QUOTA_EXCEEDED);
+
+            assertThat(admin.listTopics().names().get()).contains(partition.topic());
+            assertThat(delayedConnection.deleteTopic(partition.topic())).isEqualTo(Errors.NONE);
+        }
+    }
+
+    /** The client has repeated the deletion of an absent topic on another connection, and has then created it. */
+    @Test
+    void delayedDeletionDoesNotDeleteTheFirstTopicOfItsName() throws Exception {
+        try (var delayedConnection = RawKafkaConnection.connect(address)) {
+            String topic = clients.createTopic("first", 1, Map.of()).getFirst().topic();
+
+            var _ = delayedConnection.deleteTopic(topic);
+
+            List<SegmentInfo> partitions = listPartitions(topic);
+            KnownBug.expectFailure(
+                    "bug-kafka-delayed-deletion-deletes-later-topic",
+                    () -> assertThat(partitions).isNotEmpty());
+        }
+    }
+
+    @Test
+    void idleAdminClientChangesATopicThatAnotherHasCreatedAgain() throws Exception {
+        List<String> names =
+                List.of(clients.createTopic("idle", 1, Map.of()).getFirst().topic());
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, names.getFirst());
+        var change = new AlterConfigOp(new ConfigEntry("retention.ms", "5000"), AlterConfigOp.OpType.SET);
+        try (Admin admin = clients.createAdmin()) {
+            assertThat(admin.listTopics().names().get()).containsAll(names);
+
+            clients.recreateTopics(names);
+            admin.incrementalAlterConfigs(Map.of(resource, List.of(change)))
+                    .all()
+                    .get();
+            assertThat(clients.readSetting(names.getFirst(), "retention.ms")).isEqualTo("5000");
+            clients.recreateTopics(names);
+            admin.createPartitions(Map.of(names.getFirst(), NewPartitions.increaseTo(2)))
+                    .all()
+                    .get();
+            assertThat(listPartitions(names.getFirst())).hasSize(2);
+            clients.recreateTopics(names);
+            admin.deleteTopics(names).all().get();
+            assertThat(listPartitions(names.getFirst())).isEmpty();
+        }
+    }
+
+    /** The lost log chunk has the change that lengthened the limit. No checkpoint succeeds before the loss. */
+    @Test
+    @Timeout(value = 400, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void resolvedListShortensNoLimitAfterItsRelease(@TempDir Path directory) throws Exception {
+        try (RunningCluster own = RunningCluster.start(directory, 1);
+                S3Stores stores = own.openStores();
+                var emulator =
+                        new EmulatorClient(own.processes().getEmulatorEndpoint().orElseThrow())) {
+            var ownClients = new KafkaClients(own.processes().getNodeAddresses().getFirst());
+            String store = "--store=" + own.processes().getStoreUri();
+            String prefix = ChunkKey.formatContainerPrefix(
+                    Routing.getContainerOfName(KafkaSegments.CATALOG_NAME, RunningCluster.CONTAINER_COUNT));
+            Supplier<Set<String>> listLogKeys = () -> stores.getRetryingStore().list(prefix, null).objects().stream()
+                    .map(ListPage.Entry::key)
+                    .filter(key -> key.contains("/log/"))
+                    .collect(Collectors.toSet());
+            long faultId =
+                    emulator.addFault(FaultRule.of(new FaultAction.Fail(500)).withKeyPattern("/table/"));
+            String topic = ownClients
+                    .createTopic("outdated", 1, Map.of("retention.ms", "3600000"))
+                    .getFirst()
+                    .topic();
+            Set<String> earlierKeys = listLogKeys.get();
+            ownClients.changeSetting(topic, "retention.ms", "7200000");
+            List<String> lostKeys = List.copyOf(Sets.difference(listLogKeys.get(), earlierKeys));
+            var _ = ownClients.createTopic("later", 1, Map.of());
+            own.processes().killNodes();
+            emulator.removeFault(faultId);
+            stores.getRetryingStore().delete(lostKeys);
+            runCommand(0, "repair", store);
+            own.processes().startNodes();
+            assertThat(ownClients.readSetting(topic, "retention.ms")).isEqualTo("3600000");
+
+            assertThat(runCommand(0, "repair", "resolve", "--reopen", "--all", store))
+                    .contains(topic, "retention.ms=3600000");
+            runCommand(0, "repair", "release", store);
+
+            assertThat(ownClients.readSetting(topic, "retention.ms")).isEqualTo("-1");
+        }
     }
 
     /** Repairs the loss of a chunk of another segment in that container. */
@@ -149,16 +274,6 @@ class KafkaDamageTest {
             stores.getRetryingStore().delete(List.of(key));
         }
         runCommand(0, "repair", "--object", key, store);
-    }
-
-    /** The request returns once the partitions follow the topic's entry. */
-    private static void changeOtherSetting(String topic, String maxMessageBytes) throws Exception {
-        var change = new AlterConfigOp(new ConfigEntry("max.message.bytes", maxMessageBytes), AlterConfigOp.OpType.SET);
-        try (Admin admin = clients.createAdmin()) {
-            admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
-                    .all()
-                    .get();
-        }
     }
 
     private static Errors requestEndOffset(RawKafkaConnection connection, TopicPartition partition) throws IOException {

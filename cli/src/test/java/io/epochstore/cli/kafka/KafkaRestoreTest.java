@@ -3,6 +3,7 @@ package io.epochstore.cli.kafka;
 import static io.epochstore.cli.kafka.KafkaClients.pollRecords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
@@ -10,6 +11,8 @@ import io.epochstore.cli.Main;
 import io.epochstore.cli.RunningCluster;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentInfo;
+import io.epochstore.core.api.KafkaSegments;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.objectstore.s3.StoreUri;
 import java.io.IOException;
@@ -26,6 +29,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -102,6 +106,69 @@ class KafkaRestoreTest {
             processes.startNodes();
             Map<TopicPartition, Long> secondOffsets = clients.readCommittedOffsets("idle");
             assertThat(secondOffsets).isEqualTo(loweredOffsets);
+        }
+    }
+
+    /** The backup has 5 records and the consumers' positions are 10, so the restored cluster reuses the offsets 5 to 9. */
+    @Test
+    void runningConsumerSkipsNoRecordAfterARestore(@TempDir Path directory) throws Exception {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
+            LocalCluster processes = cluster.processes();
+            var clients = new KafkaClients(processes.getNodeAddresses().getFirst());
+            List<TopicPartition> partitions = clients.createTopic("running", 1, Map.of());
+            StoreUri store = StoreUri.parse(processes.getStoreUri());
+            StoreUri restoredStore = store.appendPrefix("restored/");
+            String repository = "--repository=" + store.appendPrefix("backups/");
+            clients.produceRecords(partitions, 5);
+            runCommand("backup", "create", repository, "--store=" + store, "--server=" + clients.bootstrapServers());
+            clients.produceRecords(partitions, 5);
+            try (var consumer = clients.createMember("group", "classic", Map.of());
+                    var idle = clients.createMember("idle", "classic", Map.of("auto.offset.reset", "latest"));
+                    var strict = clients.createConsumer(partitions, Map.of())) {
+                consumer.assign(partitions);
+                assertThat(pollRecords(consumer, 10)).hasSize(10);
+                assertThat(pollRecords(strict, 10)).hasSize(10);
+                idle.assign(partitions);
+                assertThat(idle.position(partitions.getFirst())).isEqualTo(10);
+
+                processes.killNodes();
+                runCommand("restore", repository, "--store=" + restoredStore);
+                processes.getZooKeeper().restartEmpty();
+                processes.setNodeStoreUri(restoredStore.toString());
+                processes.startNodes();
+                assertThatThrownBy(() -> pollRecords(strict, 1)).isInstanceOf(LogTruncationException.class);
+                clients.produceRecords(partitions, 10);
+
+                assertThat(pollRecords(consumer, 1).getFirst().offset()).isEqualTo(5);
+                // The client keeps no epoch for a position at which it has not read a record.
+                long idleOffset = pollRecords(idle, 1).getFirst().offset();
+                KnownBug.expectFailure(
+                        "bug-kafka-running-consumer-skips-records",
+                        () -> assertThat(idleOffset).isEqualTo(5));
+            }
+        }
+    }
+
+    @Test
+    void restoredListKeepsOnlyTheLimitsThatItsPartitionsConfirm(@TempDir Path directory) throws Exception {
+        try (RunningCluster cluster = RunningCluster.start(directory, 1)) {
+            var clients =
+                    new KafkaClients(cluster.processes().getNodeAddresses().getFirst());
+            String server = "--server=" + clients.bootstrapServers();
+            Map<String, String> limit = Map.of("retention.ms", "3600000");
+            String changed = clients.createTopic("changed", 2, limit).getFirst().topic();
+            String unchanged =
+                    clients.createTopic("unchanged", 2, limit).getFirst().topic();
+            StoreUri store = StoreUri.parse(cluster.processes().getStoreUri());
+            String repository = "--repository=" + store.appendPrefix("backups/");
+            runCommand("backup", "create", repository, "--store=" + store, server);
+            clients.changeSetting(changed, "retention.ms", "7200000");
+
+            runCommand("segment", "delete", KafkaSegments.CATALOG_NAME, "--yes", server);
+            runCommand("restore", repository, server, "--segment=" + KafkaSegments.CATALOG_NAME);
+
+            assertThat(clients.readSetting(changed, "retention.ms")).isEqualTo("-1");
+            assertThat(clients.readSetting(unchanged, "retention.ms")).isEqualTo("3600000");
         }
     }
 

@@ -7,7 +7,6 @@ import io.epochstore.kafka.partition.PartitionEnds;
 import io.epochstore.kafka.partition.PartitionOrigin;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicConfig;
-import io.epochstore.knownbug.KnownBug;
 import io.epochstore.protocol.v1.SegmentDescription;
 import java.util.List;
 import java.util.Optional;
@@ -26,8 +25,16 @@ class KafkaUpgradedOffsetTest {
 
         long resumeOffset = committed.getResumeOffset(topic, replaced);
 
-        KnownBug.expectFailure(
-                "bug-offset-without-lineage-skips-records",
-                () -> assertThat(resumeOffset).isZero());
+        assertThat(resumeOffset).isZero();
+        assertThat(committed.getResumeOffset(topic, new PartitionEnds.End(replaced.segment(), 0, List.of())))
+                .isZero();
+        assertThat(List.of(
+                        List.of(new PartitionOrigin(8, 0, 500)),
+                        List.of(new PartitionOrigin(8, 60, 2000)),
+                        List.<PartitionOrigin>of()))
+                .as("origins of partitions that had records at the commit")
+                .allMatch(origins ->
+                        committed.getResumeOffset(topic, new PartitionEnds.End(replaced.segment(), 100, origins))
+                                == 50);
     }
 }

@@ -13,6 +13,7 @@ import io.epochstore.core.api.ContainerStatus;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.HandoffGrant;
 import io.epochstore.core.api.HandoffOffer;
+import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.OffsetRange;
 import io.epochstore.core.api.OpenedWriter;
@@ -223,7 +224,25 @@ record SegmentContainer(
     public CompletableFuture<SegmentInfo> setRetention(
             long segmentId, RetentionPolicy retention, OptionalLong expectedVersion) {
         return submitSegmentCommand(
-                segmentId, SegmentCommand.forSetRetention(segmentId, retention, expectedVersion, gracePeriod));
+                        segmentId,
+                        SegmentCommand.forSetRetention(segmentId, retention, expectedVersion, scope, gracePeriod))
+                .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof ContainerException refusal
+                                && refusal.getCode() == ErrorCode.INVALID_ARGUMENT
+                                && !scope.writesPartitions()
+                        ? setPartitionRetention(segmentId, retention, expectedVersion, refusal)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** {@code refusal} stands if the partition's topic would replace {@code retention}. The recovery of a deleted topic sets its limits. */
+    private CompletableFuture<SegmentInfo> setPartitionRetention(
+            long segmentId, RetentionPolicy retention, OptionalLong expectedVersion, ContainerException refusal) {
+        return getSegmentInfo(segmentId)
+                .thenCompose(segment -> KafkaSegments.isPartition(segment.name())
+                        ? lifecycle.getPartitionGuard().policyCheck().conflictsWithTopic(segment.name(), retention)
+                        : CompletableFuture.completedFuture(true))
+                .thenCompose(isRefused -> isRefused
+                        ? CompletableFuture.failedFuture(refusal)
+                        : withScope(NameScope.KAFKA).setRetention(segmentId, retention, expectedVersion));
     }
 
     @Override

@@ -49,7 +49,9 @@ public final class ErrorMapper {
         if (api == SupportedApi.PRODUCE && error == Errors.CORRUPT_MESSAGE && !(failure instanceof ApiException)) {
             // A producer would resend the batch, as after a transmission error.
             error = Errors.UNKNOWN_SERVER_ERROR;
-        } else if (api == SupportedApi.FETCH || api == SupportedApi.LIST_OFFSETS) {
+        } else if (api == SupportedApi.FETCH
+                || api == SupportedApi.LIST_OFFSETS
+                || api == SupportedApi.OFFSET_FOR_LEADER_EPOCH) {
             // A consumer treats a code that it does not expect as fatal.
             error = switch (error) {
                 case REQUEST_TIMED_OUT, POLICY_VIOLATION -> Errors.KAFKA_STORAGE_ERROR;

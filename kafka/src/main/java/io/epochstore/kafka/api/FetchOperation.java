@@ -3,10 +3,12 @@ package io.epochstore.kafka.api;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstore.kafka.partition.Partition;
+import io.epochstore.kafka.partition.PartitionEpochs;
 import io.epochstore.kafka.partition.PartitionReader;
 import io.epochstore.kafka.partition.PartitionTail;
 import io.epochstore.kafka.partition.PendingLoads;
 import io.epochstore.kafka.partition.ReadAhead;
+import io.epochstore.kafka.topic.LeaderEpochs;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.security.Permission;
@@ -67,6 +69,10 @@ final class FetchOperation {
         final Partition partition;
         final PartitionData answer;
         Partition.@Nullable State state;
+
+        @Nullable
+        PartitionEpochs epochs;
+
         int maxBytes;
 
         /** The position after the records of the response, if it has any. */
@@ -277,6 +283,7 @@ final class FetchOperation {
         item.load = null;
         try {
             Partition.State state = Futures.getCompleted(load);
+            item.epochs = item.partition.checkLeaderEpoch(state, item.query.currentLeaderEpoch());
             PartitionTail tail = state.tail();
             if (offset >= tail.endOffset()) {
                 item.partition.checkEndIsProved(state);
@@ -348,6 +355,9 @@ final class FetchOperation {
             PartitionReader.Batches batches = context.openReader(request, item.partition, deadline)
                     .readBatches(requireNonNull(item.state), item.query.fetchOffset(), item.maxBytes, mayExceedLimit);
             request.addReleaseAction(() -> request.getSession().deliveries().releaseBuffer(batches.bytes()));
+            if (item.query.currentLeaderEpoch() > LeaderEpochs.NONE) {
+                requireNonNull(item.epochs).assignEpochs(batches.bytes());
+            }
             item.nextPosition = OptionalLong.of(batches.endPosition());
             item.answer.setRecords(
                     MemoryRecords.readableRecords(batches.bytes().nioBuffer().slice()));

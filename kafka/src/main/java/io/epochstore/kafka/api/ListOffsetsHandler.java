@@ -2,6 +2,7 @@ package io.epochstore.kafka.api;
 
 import io.epochstore.kafka.partition.Partition;
 import io.epochstore.kafka.partition.PartitionReader;
+import io.epochstore.kafka.topic.LeaderEpochs;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.server.security.Permission;
 import io.grpc.Deadline;
@@ -52,10 +53,13 @@ record ListOffsetsHandler(BrokerContext context) {
             try {
                 Partition partition =
                         resolver.getPartition(item.topicName(), item.query().partitionIndex());
-                return findOffset(
-                        context.openReader(request, partition, deadline),
-                        item.query().timestamp(),
-                        item.answer());
+                PartitionReader reader = context.openReader(request, partition, deadline);
+                ListOffsetsPartitionResponse answer =
+                        findOffset(reader, item.query().timestamp(), item.answer());
+                int clientEpoch = item.query().currentLeaderEpoch();
+                return clientEpoch <= LeaderEpochs.NONE || answer.offset() < 0
+                        ? answer
+                        : answer.setLeaderEpoch(reader.findEpoch(answer.offset(), clientEpoch));
             } catch (RuntimeException failure) {
                 return item.answer()
                         .setErrorCode(context.mapPartitionFailure(request, item.topicName(), failure)

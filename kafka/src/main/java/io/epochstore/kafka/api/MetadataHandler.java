@@ -191,7 +191,7 @@ record MetadataHandler(BrokerContext context) {
         return new Item(new MetadataResponseTopic().setName(topic.name()).setTopicId(topic.getId()), topic);
     }
 
-    /** A partition has no leader epoch: its records are never truncated by a change of the leader, so clients need not validate offsets. */
+    /** A change of the leader truncates no records, so it keeps the leader epoch. */
     private void addPartitions(Topic topic, Map<String, ClusterMap.Broker> brokers, MetadataResponseTopic answer) {
         for (int index = 0; index < topic.partitionCount(); index++) {
             List<Integer> replicas = context
@@ -206,6 +206,7 @@ record MetadataHandler(BrokerContext context) {
                             .setPartitionIndex(index)
                             .setErrorCode((replicas.isEmpty() ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code())
                             .setLeaderId(replicas.isEmpty() ? -1 : replicas.getFirst())
+                            .setLeaderEpoch(topic.getLeaderEpoch())
                             .setReplicaNodes(replicas)
                             .setIsrNodes(replicas));
         }

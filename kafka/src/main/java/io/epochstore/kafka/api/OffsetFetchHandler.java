@@ -156,7 +156,8 @@ record OffsetFetchHandler(BrokerContext context, Request request, GroupAccess ac
                 new OffsetFetchResponsePartitions()
                         .setPartitionIndex(offset.partition().partition())
                         .setCommittedOffset(resumeOffsets.getOrDefault(offset.partition(), offset.offset()))
-                        .setCommittedLeaderEpoch(offset.leaderEpoch())
+                        .setCommittedLeaderEpoch(offset.getLeaderEpoch(
+                                getTopic.apply(offset.partition().topic())))
                         .setMetadata(offset.metadata())));
         return answers;
     }
@@ -181,7 +182,7 @@ record OffsetFetchHandler(BrokerContext context, Request request, GroupAccess ac
                         throw new CoordinatorNotAvailableException(
                                 "the restored partition " + offset.partition() + " has no segment yet");
                     }
-                    return segment != null && offset.mayDiverge(topic, segment);
+                    return segment != null && (offset.lineage().isEmpty() || offset.mayDiverge(topic, segment));
                 })
                 .toList();
         return ImmutableMap.copyOf(context.mapInParallel(

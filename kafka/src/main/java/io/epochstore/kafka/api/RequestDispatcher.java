@@ -22,6 +22,7 @@ public record RequestDispatcher(BrokerContext context, MeterRegistry registry) i
             case PRODUCE -> new ProduceHandler(context).handleRequest(request);
             case FETCH -> toResult(new FetchOperation(context, request).run());
             case LIST_OFFSETS -> startLookup(request, new ListOffsetsHandler(context)::handleRequest);
+            case OFFSET_FOR_LEADER_EPOCH -> startLookup(request, new EpochEndHandler(context)::handleRequest);
             case METADATA -> startLookup(request, new MetadataHandler(context)::describeTopics);
             case DESCRIBE_CLUSTER -> toResult(new MetadataHandler(context).describeCluster(request));
             case FIND_COORDINATOR -> toResult(new CoordinatorHandler(context).findCoordinator(request));

@@ -18,6 +18,8 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
+import org.apache.kafka.common.errors.NotControllerException;
+import org.apache.kafka.common.errors.ThrottlingQuotaExceededException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
@@ -49,6 +51,11 @@ record TopicAdminHandler(BrokerContext context) {
     private static final int SETTINGS_BYTES = 2048;
 
     private static final Duration CONFIG_TIMEOUT = Duration.ofSeconds(25);
+
+    // The first versions of DeleteTopics and CreatePartitions that have THROTTLING_QUOTA_EXCEEDED.
+    private static final short DELETION_QUOTA_VERSION = 5;
+    private static final short GROWTH_QUOTA_VERSION = 3;
+
     private static final byte TOPIC_RESOURCE = 2;
     private static final byte TOPIC_SOURCE = 1;
     private static final byte DEFAULT_SOURCE = 5;
@@ -86,7 +93,8 @@ record TopicAdminHandler(BrokerContext context) {
                     name,
                     name,
                     /* validateOnly= */ false,
-                    () -> context.catalog().deleteTopic(name, deadline, () -> checkConnected(request)));
+                    () -> context.catalog()
+                            .deleteTopic(name, deadline, () -> checkStillRequested(request, name, deadline)));
             return new DeleteTopicsResponseData.DeletableTopicResult()
                     .setName(name)
                     .setErrorCode(error.error().code())
@@ -211,7 +219,9 @@ record TopicAdminHandler(BrokerContext context) {
         Topic topic = context.catalog().requireTopic(query.name(), deadline);
         checkPartitionCount(query.count(), topic.partitionCount() + 1);
         if (!validateOnly) {
-            context.catalog().addPartitions(topic, query.count(), deadline, () -> checkConnected(request));
+            context.catalog()
+                    .addPartitions(
+                            topic, query.count(), deadline, () -> checkStillRequested(request, query.name(), deadline));
         }
     }
 
@@ -230,7 +240,8 @@ record TopicAdminHandler(BrokerContext context) {
             Topic topic = context.catalog().requireTopic(name, deadline);
             var _ = change.apply(topic.config());
             if (!validateOnly) {
-                context.catalog().changeConfig(topic, change, deadline, () -> checkConnected(request));
+                context.catalog()
+                        .changeConfig(topic, change, deadline, () -> checkStillRequested(request, name, deadline));
             }
         });
     }
@@ -292,11 +303,31 @@ record TopicAdminHandler(BrokerContext context) {
         }
     }
 
-    /** A request names its topic only by name, so it must not apply after its client has given up: the name may belong to another topic by then. */
-    private static void checkConnected(Request request) {
+    /**
+     * A request names its topic only by name, so it must not apply after its client has given up: the name may belong to another topic by then.
+     * It has no send time either, and the network may have delayed it since the previous response. If the name has passed to another topic
+     * since, only a repetition shows that the client still waits.
+     */
+    private void checkStillRequested(Request request, String name, Deadline deadline) {
+        if (context.catalog().isNameReusedSince(name, request.getPreviousResponseNanos(), deadline)) {
+            throw newRepetitionDemand(
+                    request,
+                    "topic '%s' was deleted and created again since the previous request of this connection; repeat the request"
+                            .formatted(name));
+        }
         if (request.getDisconnection().isDone()) {
             throw new TimeoutException("the client has closed its connection");
         }
+    }
+
+    /** Returns the failure after which clients repeat {@code request}, if possible only for the failed topic. */
+    private static RuntimeException newRepetitionDemand(Request request, String message) {
+        boolean hasQuotaError = switch (request.getApi()) {
+            case DELETE_TOPICS -> request.getVersion() >= DELETION_QUOTA_VERSION;
+            case CREATE_PARTITIONS -> request.getVersion() >= GROWTH_QUOTA_VERSION;
+            default -> false;
+        };
+        return hasQuotaError ? new ThrottlingQuotaExceededException(message) : new NotControllerException(message);
     }
 
     /** For the same reason, the time that a request may have waited for a paused node counts toward its timeout. */

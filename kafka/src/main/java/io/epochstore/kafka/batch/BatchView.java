@@ -81,6 +81,11 @@ public record BatchView(ByteBuf buffer, int index) {
         buffer.setLong(index, offset).setInt(index + LEADER_EPOCH_POSITION, NO_LEADER_EPOCH);
     }
 
+    /** The batch's own checksum does not cover this field. */
+    public void assignLeaderEpoch(int epoch) {
+        buffer.setInt(index + LEADER_EPOCH_POSITION, epoch);
+    }
+
     /** Returns the CRC32C of the whole batch, as an append states it. */
     public int computePayloadChecksum() {
         return computeChecksum(0);

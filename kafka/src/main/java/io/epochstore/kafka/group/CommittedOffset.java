@@ -3,6 +3,7 @@ package io.epochstore.kafka.group;
 import io.epochstore.kafka.partition.PartitionEnds;
 import io.epochstore.kafka.partition.PartitionLineage;
 import io.epochstore.kafka.partition.PartitionOrigin;
+import io.epochstore.kafka.topic.LeaderEpochs;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.protocol.v1.SegmentDescription;
 import java.util.Optional;
@@ -64,6 +65,11 @@ public record CommittedOffset(
         return Topic.getSerial(topicId) == topic.serial() && partition.partition() < topic.partitionCount();
     }
 
+    /** A consumer ignores all metadata with a lower epoch than its committed one, which may come from another cluster. */
+    public int getLeaderEpoch(Topic topic) {
+        return leaderEpoch <= topic.getLeaderEpoch() ? leaderEpoch : LeaderEpochs.NONE;
+    }
+
     /** Returns whether the cluster or the topic has been restored since the commit. */
     public boolean precedesRestore(Topic topic) {
         return !topicId.equals(topic.getId());
@@ -82,12 +88,25 @@ public record CommittedOffset(
     }
 
     /**
+     * Returns whether the commit has no lineage, and precedes the first record of the partition. Only that shows an empty successor of the
+     * segment. An offset that was committed ahead of all records looks the same, and its group then repeats records.
+     */
+    boolean precedesReplacement(PartitionEnds.End end) {
+        return lineage.isEmpty()
+                && offset > 0
+                && (end.origins().isEmpty()
+                        ? end.endOffset() == 0
+                        : end.origins().getLast().firstOffset() == 0
+                                && end.origins().getLast().timeMillis() > commitTimeMillis);
+    }
+
+    /**
      * Returns the offset at which the group continues. A restore or a repair can keep this commit without the records that it covers.
      * Their offsets are then reused, so the group continues where the records that it has read end.
      */
     public long getResumeOffset(Topic topic, PartitionEnds.End end) {
         if (!mayDiverge(topic, end.segment())) {
-            return offset;
+            return precedesReplacement(end) ? 0 : offset;
         }
         long divergence = lineage.map(PartitionLineage.ofEnd(end)::findDivergence)
                 .orElseGet(() -> end.origins().stream()

@@ -225,7 +225,10 @@ public final class GroupMonitor implements AutoCloseable {
         Map<OffsetCommit.Unconfirmed, PartitionEnds.End> confirmedEnds = new LinkedHashMap<>();
         for (CommittedOffset offset : offsets) {
             PartitionEnds.End end = ends.get(offset.partition());
-            if (end != null && offset.lineage().isEmpty() && !offset.mayDiverge(topic, end.segment())) {
+            if (end != null
+                    && offset.lineage().isEmpty()
+                    && !offset.mayDiverge(topic, end.segment())
+                    && !offset.precedesReplacement(end)) {
                 confirmedEnds.put(new OffsetCommit.Unconfirmed(offset, /* isRepeated= */ false), end);
             }
         }

@@ -12,6 +12,7 @@ import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.kafka.topic.CatalogedPartition;
+import io.epochstore.kafka.topic.LeaderEpochs;
 import io.epochstore.kafka.topic.SegmentAccess;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.FencedLeaderEpochException;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,11 @@ public final class Partition {
     private @Nullable State state;
     private long confirmedNanos;
     private @Nullable StateRead refresh;
+
+    /** The id of the latest known state, and the time at which this instance first saw it. */
+    private long loadedSegmentId = -1;
+
+    private long loadMillis;
 
     /** The read that has not started, which all callers share until it does. */
     private @Nullable StateRead queuedRead;
@@ -193,6 +200,23 @@ public final class Partition {
                     "segment %s is suspended, or does not end with its last batch at %d; it was changed by another API or a repair"
                             .formatted(segmentName, current.tail().endPosition()));
         }
+    }
+
+    /**
+     * Returns the epochs of {@code current}, or throws if {@code clientEpoch} precedes the latest. That client's position may be beyond
+     * records that it has not read, so it must get a later epoch from {@code Metadata}, and then validate the position.
+     */
+    public PartitionEpochs checkLeaderEpoch(State current, int clientEpoch) {
+        PartitionEpochs epochs;
+        synchronized (this) {
+            epochs = PartitionEpochs.ofState(current, loadMillis);
+        }
+        if (clientEpoch > LeaderEpochs.NONE && clientEpoch < epochs.getCurrentEpoch()) {
+            listing.raiseLeaderEpoch(epochs.getCurrentEpoch());
+            throw new FencedLeaderEpochException("segment %s was restored or repaired after the leader epoch %d"
+                    .formatted(segmentName, clientEpoch));
+        }
+        return epochs;
     }
 
     /** Returns a recent durable state. The future is incomplete only while no state is known, and the waiters then run after it. */
@@ -333,6 +357,10 @@ public final class Partition {
             if (durable == null || state == null || durable.segmentId() != state.segmentId()) {
                 // The name may now belong to a restored segment, whose batches have other positions.
                 Arrays.fill(cachedOffsets, 0);
+            }
+            if (durable != null && durable.segmentId() != loadedSegmentId) {
+                loadedSegmentId = durable.segmentId();
+                loadMillis = environment.clock().currentTimeMillis();
             }
             state = durable;
         }

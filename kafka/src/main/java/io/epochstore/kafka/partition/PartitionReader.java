@@ -102,6 +102,21 @@ public final class PartitionReader {
                                 .map(location -> findRecordByTime(state, location, timestamp)));
     }
 
+    /** Returns the epoch of an {@code offset} that this reader has found. Throws as {@link Partition#checkLeaderEpoch} does. */
+    public int findEpoch(long offset, int clientEpoch) {
+        return partition
+                .checkLeaderEpoch(container.getRecentState(), clientEpoch)
+                .findEpoch(offset);
+    }
+
+    /** Throws as {@link Partition#checkLeaderEpoch} does. While the partition's end is unproved, its current epoch excludes no offset. */
+    public PartitionEpochs.End findEpochEnd(int epoch, int clientEpoch) {
+        Partition.State state = container.readState();
+        return partition
+                .checkLeaderEpoch(state, clientEpoch)
+                .findEnd(epoch, state.endProved() ? state.tail().endOffset() : Long.MAX_VALUE);
+    }
+
     private long getProvedEndOffset(Partition.State state) {
         partition.checkEndIsProved(state);
         return state.tail().endOffset();

@@ -40,6 +40,10 @@ record RangeReader(Partition partition, String tenant, Scheduler scheduler, Dead
         return await(partition.readState(), _ -> {});
     }
 
+    Partition.State getRecentState() {
+        return await(partition.getRecentState(), _ -> {});
+    }
+
     AttributeScan scanAttributes(long segmentId, AttributeRange range, int limit) {
         return runQuery(() -> partition.getContainer().scanAttributes(segmentId, range, limit), _ -> {});
     }

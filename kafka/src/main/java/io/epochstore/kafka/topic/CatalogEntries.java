@@ -3,6 +3,9 @@ package io.epochstore.kafka.topic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.core.api.Limits;
 import io.epochstore.protocol.v1.AttributeChanges;
@@ -12,11 +15,13 @@ import io.epochstore.protocol.v1.AttributePut;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.ScanAttributesRequest;
 import io.epochstore.protocol.v1.UpdateAttributesRequest;
+import io.epochstore.runtime.Clock;
 import io.epochstore.server.host.RequestException;
 import io.grpc.Deadline;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.KafkaStorageException;
 
@@ -28,13 +33,36 @@ final class CatalogEntries {
     /** Has the deleted topics whose names other topics have taken, at their serials. */
     private static final long REPLACED_NAMESPACE = 2;
 
+    /** Has the time at which a name last passed from a deleted topic to an active one, at the hash of that name. */
+    private static final long REUSE_NAMESPACE = 3;
+
     private static final long UNKNOWN_ID = -1;
 
     private final SegmentAccess segments;
+    private final Clock clock;
     private volatile long knownSegmentId = UNKNOWN_ID;
 
-    CatalogEntries(SegmentAccess segments) {
+    CatalogEntries(SegmentAccess segments, Clock clock) {
         this.segments = segments;
+        this.clock = clock;
+    }
+
+    /** Returns whether an attribute of the catalog's segment with {@code key} is an entry. */
+    static boolean isEntryKey(AttributeKey key) {
+        return key.namespace() == LATEST_NAMESPACE || key.namespace() == REPLACED_NAMESPACE;
+    }
+
+    Optional<Long> readReuseTimeMillis(String name, Deadline deadline) {
+        long index = hashName(name);
+        return readRange(
+                        REUSE_NAMESPACE,
+                        index,
+                        index,
+                        1,
+                        (value, _) -> Longs.fromByteArray(value.toByteArray()),
+                        deadline)
+                .stream()
+                .findFirst();
     }
 
     /** Returns the entry at the hash of {@code name}, in any state. */
@@ -75,6 +103,13 @@ final class CatalogEntries {
                 .addPuts(createPut(LATEST_NAMESPACE, index, replacement));
         expected.filter(entry -> entry.serial() != replacement.serial())
                 .ifPresent(entry -> changes.addPuts(createPut(REPLACED_NAMESPACE, entry.serial(), entry)));
+        if (replacement.isActive()
+                && expected.filter(entry -> !entry.isActive()).isPresent()) {
+            changes.addPutsBuilder()
+                    .setNamespaceId(REUSE_NAMESPACE)
+                    .setIndex(index)
+                    .setValue(ByteString.copyFrom(Longs.toByteArray(clock.currentTimeMillis())));
+        }
         UpdateAttributesRequest request = UpdateAttributesRequest.newBuilder()
                 .setSegmentId(replacement.catalogSegmentId())
                 .setChanges(changes)
@@ -105,14 +140,23 @@ final class CatalogEntries {
     }
 
     private Optional<Topic> readAtIndex(long namespace, long index, Deadline deadline) {
-        return readRange(namespace, index, index, 1, deadline).stream().findFirst();
+        return readRange(namespace, index, index, 1, Topic::decode, deadline).stream()
+                .findFirst();
     }
 
     private List<Topic> readLatestPage(long lastIndex, Deadline deadline) {
-        return readRange(LATEST_NAMESPACE, Long.MIN_VALUE, lastIndex, Limits.MAX_ATTRIBUTE_PAGE_SIZE, deadline);
+        return readRange(
+                LATEST_NAMESPACE, Long.MIN_VALUE, lastIndex, Limits.MAX_ATTRIBUTE_PAGE_SIZE, Topic::decode, deadline);
     }
 
-    private List<Topic> readRange(long namespace, long firstIndex, long lastIndex, int limit, Deadline deadline) {
+    /** {@code decode} receives a value and the id of the catalog's segment. */
+    private <T> List<T> readRange(
+            long namespace,
+            long firstIndex,
+            long lastIndex,
+            int limit,
+            BiFunction<ByteString, Long, T> decode,
+            Deadline deadline) {
         OptionalLong segmentId = findSegmentId(deadline);
         if (segmentId.isEmpty()) {
             return List.of();
@@ -127,15 +171,16 @@ final class CatalogEntries {
                 .build();
         try {
             return segments.scanAttributes(KafkaSegments.CATALOG_NAME, request, deadline).stream()
-                    .map(entry -> Topic.decode(entry.getValue(), request.getSegmentId()))
+                    .map(entry -> decode.apply(entry.getValue(), request.getSegmentId()))
                     .toList();
         } catch (RequestException refusal) {
             // A recovery, a restore or a repair changes the id.
             knownSegmentId = UNKNOWN_ID;
-            if (refusal.getReason() != ErrorReason.SEGMENT_NOT_FOUND) {
+            if (refusal.getReason() != ErrorReason.SEGMENT_NOT_FOUND
+                    && refusal.getReason() != ErrorReason.HISTORY_DIVERGED) {
                 throw refusal;
             }
-            return readRange(namespace, firstIndex, lastIndex, limit, deadline);
+            return readRange(namespace, firstIndex, lastIndex, limit, decode, deadline);
         }
     }
 

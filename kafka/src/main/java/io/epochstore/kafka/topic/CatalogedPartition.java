@@ -9,4 +9,7 @@ public interface CatalogedPartition {
 
     /** Creates the missing segment, unless a deleted one can be recovered. */
     CompletableFuture<?> createSegment();
+
+    /** Starts to raise the topic's leader epoch to at least {@code minEpoch}. The caller repeats it while clients state a lower one. */
+    void raiseLeaderEpoch(int minEpoch);
 }

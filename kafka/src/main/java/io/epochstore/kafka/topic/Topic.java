@@ -15,7 +15,7 @@ import org.apache.kafka.common.Uuid;
  *
  * @param serial a random number that is part of the segments' names, so that no request for a deleted topic reaches its successor
  * @param configVersion increases with each change of {@code config}, so that a delayed compare-and-set cannot undo a later one.
- *     Its upper 32 bits count the topic's returns from deletion, each of which changes its id
+ *     Its upper 32 bits count the topic's returns from deletion, each of which changes its id. The lower ones hold the {@link #getLeaderEpoch leader epoch}
  * @param catalogSegmentId not stored. It changes with a restore, and with it the topic's id
  */
 public record Topic(
@@ -58,6 +58,19 @@ public record Topic(
 
     public Uuid getId() {
         return new Uuid(serial, catalogSegmentId + (configVersion >>> Integer.SIZE) * RETURN_ID_MULTIPLIER);
+    }
+
+    /** Returns the epoch that {@code Metadata} states for all partitions. */
+    public int getLeaderEpoch() {
+        int changeCount = (int) configVersion;
+        return changeCount < LeaderEpochs.MIN_LATER_EPOCH ? LeaderEpochs.INITIAL : changeCount;
+    }
+
+    /** Returns this topic with a leader epoch that is above its current one and at least {@code minEpoch}. */
+    Topic withLaterLeaderEpoch(int minEpoch, long nowMillis) {
+        int epoch = Math.max(minEpoch, LeaderEpochs.computeNextEpoch(getLeaderEpoch(), nowMillis));
+        long version = configVersion >>> Integer.SIZE << Integer.SIZE | epoch;
+        return new Topic(name, serial, state, partitionCount, config, version, catalogSegmentId);
     }
 
     public String getSegmentName(int partitionIndex) {

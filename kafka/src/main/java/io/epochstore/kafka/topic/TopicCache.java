@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
@@ -41,6 +42,7 @@ public final class TopicCache {
     private final TopicCatalog catalog;
     private final Environment environment;
     private final Cache<String, Entry> entries;
+    private final Set<String> runningEpochChanges = ConcurrentHashMap.newKeySet();
 
     // Guarded by this.
     private final Set<String> runningReads = new HashSet<>();
@@ -75,7 +77,7 @@ public final class TopicCache {
 
     /**
      * Like the other overload, for an answer that states the partition count. A producer that gets a replaced count sends a key to another
-     * partition, so the cached topic must agree with its segments, or be recent if those are unavailable too.
+     * partition, so the cached topic must agree with its segments.
      */
     public Optional<Topic> findLatest(String name, Deadline deadline) {
         return readOrFallBack(name, deadline, cached -> {
@@ -83,7 +85,7 @@ public final class TopicCache {
                 return catalog.matchesSegments(
                         cached.topic(), shortenDeadline(deadline, FRESHNESS_TIMEOUT.multipliedBy(2)));
             } catch (RetriableException | RequestException _) {
-                return environment.clock().nanoTime() - cached.readNanos() <= MAX_AGE_NANOS;
+                return false;
             }
         });
     }
@@ -146,6 +148,19 @@ public final class TopicCache {
                                 .forkAction(
                                         "kafka-partition-creation",
                                         () -> catalog.reconcilePartitions(current, List.of(index), createDeadline())));
+            }
+
+            @Override
+            public void raiseLeaderEpoch(int minEpoch) {
+                if (runningEpochChanges.add(name)) {
+                    Futures.addListener(
+                            environment
+                                    .scheduler()
+                                    .forkAction(
+                                            "kafka-leader-epoch",
+                                            () -> catalog.raiseLeaderEpoch(name, minEpoch, createDeadline())),
+                            () -> runningEpochChanges.remove(name));
+                }
             }
         };
     }

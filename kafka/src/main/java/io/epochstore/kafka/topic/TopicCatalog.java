@@ -4,6 +4,7 @@ import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.kafka.topic.PartitionSegments.Change;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.RetentionLimits;
+import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.RequestException;
@@ -45,7 +46,7 @@ public final class TopicCatalog {
 
     public TopicCatalog(NodeSegmentAccess segments, Environment environment) {
         this.segments = segments;
-        this.entries = new CatalogEntries(segments);
+        this.entries = new CatalogEntries(segments, environment.clock());
         this.partitions = new PartitionSegments(segments, entries, environment.scheduler());
         this.environment = environment;
     }
@@ -140,6 +141,31 @@ public final class TopicCatalog {
                 changed.listPartitionIndexes(),
                 hasSameLimits ? Change.UNCHANGED_RETENTION : Change.CHANGED_RETENTION,
                 deadline);
+    }
+
+    /** Makes one attempt. */
+    void raiseLeaderEpoch(String name, int minEpoch, Deadline deadline) {
+        Topic topic = requireTopic(name, deadline);
+        if (topic.getLeaderEpoch() < minEpoch) {
+            var _ = entries.replaceEntry(
+                    Optional.of(topic),
+                    topic.withLaterLeaderEpoch(minEpoch, environment.clock().currentTimeMillis()),
+                    deadline);
+        }
+    }
+
+    /**
+     * Returns whether a topic has been created or recovered as {@code name} after the deletion of one with that name: since {@code startNanos},
+     * or ever if that is empty. A time that is ahead of this node's clock does not count.
+     */
+    public boolean isNameReusedSince(String name, OptionalLong startNanos, Deadline deadline) {
+        Clock clock = environment.clock();
+        long startMillis = startNanos.isEmpty()
+                ? Long.MIN_VALUE
+                : clock.currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(clock.nanoTime() - startNanos.getAsLong());
+        return entries.readReuseTimeMillis(name, deadline)
+                .filter(timeMillis -> timeMillis > startMillis && timeMillis <= clock.currentTimeMillis())
+                .isPresent();
     }
 
     /** Creates the missing segments of the partitions {@code indexes}, and corrects their limits. */

@@ -118,6 +118,11 @@ public record TopicConfig(ImmutableSortedMap<String, String> overrides) {
         return !toPolicy().equals(RetentionPolicy.KEEP_ALL);
     }
 
+    String formatLimits() {
+        return "%s=%s and %s=%s"
+                .formatted(RETENTION_MILLIS, getValue(RETENTION_MILLIS), RETENTION_BYTES, getValue(RETENTION_BYTES));
+    }
+
     TopicConfig withoutLimits() {
         return withSetting(RETENTION_MILLIS, null).withSetting(RETENTION_BYTES, null);
     }

@@ -2,6 +2,7 @@ package io.epochstore.kafka.topic;
 
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.protocol.v1.SegmentDescription;
+import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
 import io.grpc.Deadline;
@@ -38,10 +39,10 @@ public final class TopicRecovery {
         record Recovered(Topic topic, int emptyPartitionCount) implements Result {}
     }
 
-    public TopicRecovery(SegmentAccess segments, Scheduler scheduler) {
+    public TopicRecovery(SegmentAccess segments, Environment environment) {
         this.segments = segments;
-        this.entries = new CatalogEntries(segments);
-        this.scheduler = scheduler;
+        this.entries = new CatalogEntries(segments, environment.clock());
+        this.scheduler = environment.scheduler();
     }
 
     /** Returns whether no other topic has taken the name of the one whose segments have {@code prefix}. */

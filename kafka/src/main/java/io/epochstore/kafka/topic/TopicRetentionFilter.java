@@ -1,9 +1,12 @@
 package io.epochstore.kafka.topic;
 
+import io.epochstore.core.api.ContainerException;
+import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.PartitionGuard;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.runtime.Scheduler;
+import io.epochstore.server.host.RequestException;
 import io.grpc.Deadline;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -14,15 +17,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.ApiException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Lets retention remove only what the settings of a partition's topic let expire. A segment has other limits during a change, and after a
- * restore, an import or a native request, until the {@link TopicMonitor} corrects them.
+ * restore or an import, until the {@link TopicMonitor} corrects them.
  */
 public record TopicRetentionFilter(TopicCatalog catalog, Scheduler scheduler)
-        implements PartitionGuard.RetentionFilter {
+        implements PartitionGuard.RetentionFilter, PartitionGuard.PolicyCheck {
     private static final Logger LOG = LoggerFactory.getLogger(TopicRetentionFilter.class);
 
     /** Bounds how long an unavailable catalog delays the container's next pass of retention. */
@@ -46,6 +50,23 @@ public record TopicRetentionFilter(TopicCatalog catalog, Scheduler scheduler)
                         .stream()
                         .flatMap(List::stream)
                         .collect(Collectors.toSet()));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> conflictsWithTopic(String name, RetentionPolicy policy) {
+        Deadline deadline = Deadline.after(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        return scheduler.fork("kafka-policy-check", () -> {
+            try {
+                return catalog.getEntries()
+                        .findBySegmentPrefix(SegmentPrefix.ofPartition(name), deadline)
+                        .filter(topic ->
+                                topic.isActive() && !topic.config().toPolicy().equals(policy))
+                        .isPresent();
+            } catch (ApiException | RequestException failure) {
+                throw new ContainerException(
+                        ErrorCode.UNAVAILABLE, "the list of Kafka topics is unavailable: " + failure.getMessage());
+            }
+        });
     }
 
     /** A segment that belongs to no topic has only its own policy. */

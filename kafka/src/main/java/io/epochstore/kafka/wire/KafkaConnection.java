@@ -37,6 +37,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -108,6 +109,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
     private int extraSlotCount;
     private int anonymousRequestCount;
     private long chargedInputBytes;
+    private OptionalLong lastResponseNanos = OptionalLong.empty();
     private boolean retryScheduled;
     private boolean handshakePending;
     private boolean paused;
@@ -290,7 +292,9 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         }
         Exchange exchange = frame.prefix().api().isHandshake()
                 ? answerHandshake(frame)
-                : submitRequest(new Request(frame.prefix(), frame.bytes(), requireNonNull(session)), frame.prefix());
+                : submitRequest(
+                        new Request(frame.prefix(), frame.bytes(), requireNonNull(session), lastResponseNanos),
+                        frame.prefix());
         unansweredCount++;
         unwritten.addLast(exchange);
         Futures.addListener(exchange.frame(), () -> connection.executeTask(this::writeResponses));
@@ -431,6 +435,7 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
             } else {
                 exchange.request().close();
             }
+            lastResponseNanos = OptionalLong.of(services.environment().clock().nanoTime());
             unansweredCount--;
             if (extraSlotCount > unansweredCount) {
                 extraSlotCount--;

@@ -6,6 +6,7 @@ import io.epochstore.runtime.Futures;
 import io.epochstore.server.listener.AuditLog;
 import io.epochstore.server.security.Permission;
 import io.netty.buffer.ByteBuf;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -31,6 +32,7 @@ public final class Request {
     private final RequestPrefix prefix;
     private final Session session;
     private final ByteBuf frame;
+    private final OptionalLong previousResponseNanos;
     private final CompletableFuture<Void> abortion = new CompletableFuture<>();
     private final CompletableFuture<Void> disconnection = new CompletableFuture<>();
     private final AtomicInteger frameUseCount = new AtomicInteger(1);
@@ -47,7 +49,8 @@ public final class Request {
     private long chargedHeapBytes;
 
     /** Takes ownership of {@code frame}, which is charged to the session's requests. */
-    Request(RequestPrefix prefix, ByteBuf frame, Session session) {
+    Request(RequestPrefix prefix, ByteBuf frame, Session session, OptionalLong previousResponseNanos) {
+        this.previousResponseNanos = previousResponseNanos;
         this.prefix = prefix;
         this.frame = frame;
         this.session = session;
@@ -65,6 +68,11 @@ public final class Request {
     /** Returns the name that the client has given itself. Valid after {@link #parseBody}. */
     public String getClientId() {
         return reader.getClientId();
+    }
+
+    /** Returns when the connection had last sent a response at the arrival of this request. */
+    public OptionalLong getPreviousResponseNanos() {
+        return previousResponseNanos;
     }
 
     public Session getSession() {

@@ -14,4 +14,9 @@ record ListedPartition() implements CatalogedPartition {
     public CompletableFuture<?> createSegment() {
         return CompletableFuture.failedFuture(new AssertionError("the partition's segment is missing"));
     }
+
+    @Override
+    public void raiseLeaderEpoch(int minEpoch) {
+        throw new AssertionError("the partition's segment has had another id");
+    }
 }

@@ -113,6 +113,37 @@ class PartitionSimulationTest {
         });
     }
 
+    /** The page has the first state of producer 1, which stores another batch after the cache has dropped its table. */
+    @Test
+    void scanThatOutlastsItsTableIsDiscarded() {
+        var simulation = new Simulation(1);
+        simulation.run(environment -> {
+            var run = new Run(simulation, environment, 0, 0, 8000, 1 << 20);
+            run.createSegment();
+            run.takeOverWithoutRefusals();
+            run.scheduler.await(run.sendBatch(run.partitions.getLast(), 1, 0));
+            var release = new CompletableFuture<Void>();
+            Container delaying = Reflection.newProxy(Container.class, (_, method, arguments) -> {
+                Object result = method.invoke(run.containers.getLast(), arguments);
+                return method.getName().startsWith("scan") && (int) arguments[2] > Partition.STATE_ATTRIBUTE_COUNT
+                        ? ((CompletableFuture<?>) result).thenCombine(release, (scan, _) -> scan)
+                        : result;
+            });
+            var partition = new Partition(
+                    delaying, Run.SEGMENT_NAME, new ListedPartition(), environment, run.producerCache, run.loads);
+            for (long producerId = 2; producerId < 20; producerId++) {
+                run.scheduler.await(run.sendBatch(partition, producerId, 0));
+            }
+            long offset = run.scheduler.await(run.sendBatch(partition, 1, 1)).baseOffset();
+
+            release.complete(null);
+            run.scheduler.sleep(Duration.ofSeconds(1));
+
+            assertThat(run.scheduler.await(run.sendBatch(partition, 1, 1)).baseOffset())
+                    .isEqualTo(offset);
+        });
+    }
+
     @Test
     void retryWaitsForTheCommitOfItsOriginal() {
         runOnOneOwner(run -> {

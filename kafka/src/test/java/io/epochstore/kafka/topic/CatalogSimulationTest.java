@@ -279,7 +279,7 @@ class CatalogSimulationTest {
             cluster = new SimulatedTopics(simulation, environment, 1, this);
             cluster.setRetentionPaused(true);
             backup.segments().values().forEach(copy -> cluster.importSegment(copy, () -> {}));
-            new CatalogEntries(cluster.addNode(RELIABLE).segments)
+            new CatalogEntries(cluster.addNode(RELIABLE).segments, environment.clock())
                     .scanEntries(NO_DEADLINE)
                     .forEach(cluster::recordEntry);
             records.removeIf(record -> {

@@ -5,6 +5,7 @@ import io.epochstore.core.api.AttributeScan;
 import io.epochstore.core.api.ContainerException;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.KafkaSegments;
+import io.epochstore.core.api.NameScope;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.api.SegmentRule;
@@ -58,6 +59,7 @@ record SimulatedSegmentAccess(SimulatedTopics cluster, Transport transport) impl
         return callTolerating(
                         "setRetention",
                         () -> cluster.getContainer(segment.getName())
+                                .withScope(NameScope.KAFKA)
                                 .setRetention(
                                         segment.getSegmentId(),
                                         toPolicy(retention),

@@ -102,7 +102,7 @@ final class SimulatedTopics {
         }
 
         TopicRecovery.Result recoverTopic(Topic topic) {
-            return new TopicRecovery(segments, scheduler)
+            return new TopicRecovery(segments, environment)
                     .recoverTopic(SegmentPrefix.ofTopic(topic), /* removesLimits= */ false, _ -> false, NO_DEADLINE);
         }
     }
@@ -123,8 +123,8 @@ final class SimulatedTopics {
                 new ClusterRecord(new UUID(1, 2), (historyIndex + 1) * CONTAINER_COUNT, List.of("bucket")),
                 "node",
                 ContainerConfig.DEFAULT.withGc(GcSettings.DEFAULT.withGracePeriod(Duration.ofDays(1))));
-        runtime.setPartitionGuard(new PartitionGuard(
-                new TopicRetentionFilter(new Node(transport).catalog, scheduler), new BatchBoundaries(scheduler)));
+        var retentionFilter = new TopicRetentionFilter(new Node(transport).catalog, scheduler);
+        runtime.setPartitionGuard(new PartitionGuard(retentionFilter, new BatchBoundaries(scheduler), retentionFilter));
         for (int index = 0; index < CONTAINER_COUNT; index++) {
             Container container = runtime.createContainer(historyIndex * CONTAINER_COUNT + index);
             await(container.open(TakeoverHint.NONE));

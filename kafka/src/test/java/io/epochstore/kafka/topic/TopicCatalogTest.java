@@ -405,6 +405,21 @@ class TopicCatalogTest {
     }
 
     @Test
+    void cacheStatesNoRecentPartitionCountThatItCannotConfirm() {
+        runScenario((cluster, node) -> {
+            Topic topic = createTopic(node, NAME, TopicConfig.DEFAULT);
+            Set<String> failingMethods = new HashSet<>();
+            TopicCache cache = cluster.addNode(createFailingTransport(failingMethods)).topics;
+            assertThat(cache.findLatest(NAME, NO_DEADLINE)).contains(topic);
+            node.catalog.addPartitions(topic, 2, NO_DEADLINE, () -> {});
+
+            failingMethods.addAll(List.of("scanAttributes", "findSegment"));
+
+            assertThatThrownBy(() -> cache.findLatest(NAME, NO_DEADLINE)).isInstanceOf(TimeoutException.class);
+        });
+    }
+
+    @Test
     void nativeRequestsCannotDamageAPartition() {
         runScenario((cluster, node) -> {
             Topic topic = createTopic(node, NAME, TopicConfig.DEFAULT);
@@ -423,6 +438,7 @@ class TopicCatalogTest {
             assertThat(List.<CompletableFuture<?>>of(
                             SegmentAppender.open(container, segmentId, Runnable::run),
                             container.sealSegment(segmentId),
+                            container.setRetention(segmentId, LIMITED.toPolicy(), OptionalLong.empty()),
                             container.updateAttributes(segmentId, AttributeUpdate.ofPuts(List.of(put))),
                             container.truncateSegment(segmentId, 1),
                             container.truncateSegment(segmentId, boundaries.get(1) - value.length - 1)))

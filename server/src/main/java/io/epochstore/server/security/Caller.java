@@ -44,6 +44,14 @@ public final class Caller {
         return new Caller(principal, permission -> limit.intersectWith(getScope(permission)));
     }
 
+    /** Returns this caller as one that {@linkplain NameScope#writesPartitions keeps Kafka's partitions consistent}. */
+    Caller permitPartitionChanges() {
+        var caller = new Caller(principal, permission -> getScope(permission).prefixes().stream());
+        caller.scopes.replaceAll(
+                (_, scope) -> new NameScope(scope.prefixes(), scope.includesInternal(), /* writesPartitions= */ true));
+        return caller;
+    }
+
     public String getPrincipal() {
         return principal;
     }

@@ -54,6 +54,11 @@ public record Delegation(String principal, Limit limit) {
         }
     }
 
+    /** Returns whether a node acts for itself. Without authentication, a client's call has that principal too, but not that limit. */
+    boolean isOfNode() {
+        return principal.equals(NODE_PRINCIPAL) && limit.equals(new Prefixes(NODE_SCOPE));
+    }
+
     /** Returns empty if {@code authorization} has another scheme, or is malformed. */
     public static Optional<Delegation> parseHeader(String authorization) {
         boolean hasDigest = authorization.startsWith(DIGEST_SCHEME_PREFIX);

@@ -81,7 +81,8 @@ public final class ListenerSecurity {
         return authenticateCaller(session, null)
                 .filter(relay -> relay.hasClusterPermission(Permission.COORDINATE))
                 .map(_ -> identity == null ? Caller.UNRESTRICTED : getDelegator(delegation))
-                .map(caller -> caller.restrictToScope(delegation.limit()));
+                .map(caller -> caller.restrictToScope(delegation.limit()))
+                .map(caller -> delegation.isOfNode() ? caller.permitPartitionChanges() : caller);
     }
 
     /** Returns a Bloom filter of the tokens and the grants on segments, which shows whether a node lacks one that another has. */

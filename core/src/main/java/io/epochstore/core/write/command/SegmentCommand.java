@@ -161,12 +161,19 @@ public final class SegmentCommand extends Command<SegmentInfo> {
                         : List.of());
     }
 
+    /** Another policy for a Kafka partition gets {@code INVALID_ARGUMENT}, unless {@code scope} writes partitions. */
     public static SegmentCommand forSetRetention(
-            long segmentId, RetentionPolicy retention, OptionalLong expectedVersion, Duration grace) {
-        return forChange(
-                segmentId,
-                refuseDuringImport((segment, _) -> planSetRetention(
-                        segment, retention, expectedVersion.orElse(segment.getRetentionVersion()), grace)));
+            long segmentId, RetentionPolicy retention, OptionalLong expectedVersion, NameScope scope, Duration grace) {
+        return forChange(segmentId, refuseDuringImport((segment, _) -> {
+            List<LogOperation> change =
+                    planSetRetention(segment, retention, expectedVersion.orElse(segment.getRetentionVersion()), grace);
+            if (!retention.equals(segment.getRetention()) && Rejections.isProtectedPartition(segment, scope)) {
+                throw Rejections.newInvalidArgument(
+                        "segment '%s' is a partition of a Kafka topic, whose settings would replace this policy; change retention.ms or retention.bytes of the topic"
+                                .formatted(segment.getName()));
+            }
+            return change;
+        }));
     }
 
     public static SegmentCommand forDelete(long segmentId, OptionalLong expectedRetentionVersion, Duration grace) {
