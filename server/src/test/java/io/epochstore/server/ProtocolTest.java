@@ -353,6 +353,36 @@ class ProtocolTest {
     }
 
     @Test
+    void errorOrCancellationEndsOnlyItsPrefixSession() throws Exception {
+        long segmentId = cluster.createSegment(0);
+        String name = cluster.getClient().getSegmentInfo(segmentId).join().name();
+        BlockingClientCall<PrefixRequest, PrefixResponse> call = segments.subscribePrefixes();
+        for (int sessionId = 1; sessionId <= 3; sessionId++) {
+            call.write(PrefixRequest.newBuilder()
+                    .setSessionId(sessionId)
+                    .setStart(PrefixSubscriptionStart.newBuilder()
+                            .setNamePrefix(name)
+                            .setContainerId(sessionId == 1 ? -1 : 0))
+                    .setLimitBytes(100)
+                    .build());
+            PrefixResponse response = call.read();
+            assertThat(response.getSessionId()).isEqualTo(sessionId);
+            assertThat(response.hasError()).isEqualTo(sessionId == 1);
+        }
+        call.write(PrefixRequest.newBuilder().setSessionId(2).setCancel(true).build());
+        // The node answers this after it has applied the cancellation.
+        call.write(PrefixRequest.newBuilder().setSessionId(4).addOffsets(0).build());
+        assertThat(call.read().getError().getReason()).isEqualTo(ErrorReason.INVALID_ARGUMENT);
+
+        cluster.getClient().openWriter(segmentId).join().append(new byte[10]).join();
+
+        PrefixResponse delivery = call.read();
+        assertThat(delivery.getSessionId()).isEqualTo(3);
+        assertThat(delivery.getLengthsList()).containsExactly(10);
+        call.cancel("done", null);
+    }
+
+    @Test
     void prefixSubscriptionSendsNothingBeyondItsLimit() throws Exception {
         long segmentId = cluster.createSegment(0);
         cluster.getClient().openWriter(segmentId).join().append(new byte[10]).join();
