@@ -3,6 +3,7 @@ package io.epochstore.core.format.log;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkElementIndex;
 
+import com.google.common.base.Suppliers;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
@@ -11,27 +12,34 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.RandomAccess;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything in a log chunk except its payloads. Immutable.
  *
  * <p>A header lives until its checkpoint, which is long enough for the garbage collector to copy it several times. It
- * therefore keeps its appends encoded, and indexes them with primitive arrays: no object is retained for an append or
- * for a segment.
+ * therefore keeps its appends and attributes encoded, and indexes them with primitive arrays: no object is retained for an
+ * append or for a segment. Only a section with many attribute operations keeps their {@link AttributeChanges}, once it is read.
  */
 public final class LogHeader {
+    /** A section with at most this many attribute operations decodes them for each use. */
+    private static final int MAX_UNINDEXED_OPERATIONS = 16;
+
     // Estimated heap sizes.
     private static final int FIXED_BYTES = 512;
     private static final int SEGMENT_INDEX_BYTES = 2 * Long.BYTES + 3 * Integer.BYTES + SegmentFilter.BYTES_PER_SEGMENT;
     private static final int CONTROL_OPERATION_BYTES = 96;
 
-    /** The decoded key and value of an attribute, besides the bytes of the value. */
-    private static final int ATTRIBUTE_BYTES = 64;
+    /** A decoded attribute operation, besides the bytes of its value. */
+    private static final int ATTRIBUTE_BYTES = 128;
 
     private static final int MIN_COMBINED_APPEND_BYTES = 1024;
 
@@ -40,10 +48,21 @@ public final class LogHeader {
     private final byte[] body;
     private final long committedOffset;
     private final long commitTimeMillis;
-    private final int appendCount;
     private final List<LogOperation> controlOperations;
     private final List<LogOperation> nameChanges;
-    private final long attributeHeapBytes;
+
+    /** The sections that change attributes, by index. */
+    private final BitSet attributeSections = new BitSet();
+
+    /** Those with over {@link #MAX_UNINDEXED_OPERATIONS}. */
+    private final Map<Integer, Supplier<AttributeChanges>> attributeIndexes = new HashMap<>();
+
+    // Only the constructor changes these.
+    private int appendCount;
+    private int unindexedAttributeCount;
+    private long attributeHeapBytes;
+    private boolean hasAttributeDeletions;
+
     /** 1 if the first group holds changes of rules, which belong to no segment; otherwise 0. */
     private final int firstSegmentIndex;
 
@@ -53,7 +72,6 @@ public final class LogHeader {
     private final long[] segmentIds;
     private final long[] startOffsets;
     private final int[] bodyPositions;
-    private final BitSet segmentControlIndexes = new BitSet();
 
     // The start of each segment's range, and then the end of the last one.
     private final int[] payloadPositions;
@@ -84,30 +102,21 @@ public final class LogHeader {
         controlIndexes = new int[segmentCount + 1];
         payloadPositions[0] = envelopeBytes;
         List<LogOperation> controls = new ArrayList<>();
-        int operationCount = 0;
         for (int index = 0; index < segmentCount; index++) {
-            operationCount += indexSegment(index, reader, controls);
+            indexSegment(index, reader, controls);
         }
         reader.expectEnd();
         filter = new SegmentFilter(segmentIds);
-        appendCount = operationCount - controls.size();
         controlOperations = List.copyOf(controls);
         nameChanges = controls.stream()
                 .filter(operation -> operation instanceof LogOperation.CreateSegment
                         || operation instanceof LogOperation.DeleteSegment)
                 .toList();
         firstSegmentIndex = !controls.isEmpty() && controls.getFirst() instanceof LogOperation.ChangeRule ? 1 : 0;
-        long heapBytes = 0;
-        for (LogOperation operation : controls) {
-            if (operation instanceof LogOperation.PutAttribute put) {
-                heapBytes += ATTRIBUTE_BYTES + put.attribute().value().getSizeBytes();
-            }
-        }
-        attributeHeapBytes = heapBytes;
     }
 
-    /** Reads one group into the arrays at {@code index} and into {@code controls}. Returns its operation count. */
-    private int indexSegment(int index, BinaryReader reader, List<LogOperation> controls) {
+    /** Reads one group into the arrays at {@code index} and into {@code controls}. */
+    private void indexSegment(int index, BinaryReader reader, List<LogOperation> controls) {
         long segmentId = reader.readVarLong();
         long previousId = index == 0 ? -1 : segmentIds[index - 1];
         checkArgument(segmentId > previousId, "segment %s follows segment %s", segmentId, previousId);
@@ -116,6 +125,7 @@ public final class LogHeader {
         int operationCount = reader.readVarInt();
         checkArgument(operationCount > 0, "segment %s has no operations", segmentId);
         int payloadLength = 0;
+        int attributeCount = 0;
         for (int remaining = operationCount; remaining > 0; remaining--) {
             if (LogCodec.trySkipToAppendOffset(reader)) {
                 long offset = reader.readVarLong();
@@ -126,18 +136,27 @@ public final class LogHeader {
                 }
                 checkContiguous(offset, length, startOffsets[index] + payloadLength);
                 payloadLength = Math.addExact(payloadLength, length);
+                appendCount++;
             } else {
                 LogOperation operation = LogCodec.readOperation(reader, segmentId);
-                controls.add(operation);
-                if (!(operation instanceof LogOperation.PutAttribute
-                        || operation instanceof LogOperation.DeleteAttributes)) {
-                    segmentControlIndexes.set(index);
+                if (operation instanceof LogOperation.AttributeOperation) {
+                    attributeCount++;
+                    hasAttributeDeletions |= operation instanceof LogOperation.DeleteAttributes;
+                } else {
+                    controls.add(operation);
                 }
             }
         }
+        attributeSections.set(index, attributeCount > 0);
+        if (attributeCount > MAX_UNINDEXED_OPERATIONS) {
+            attributeIndexes.put(index, Suppliers.memoize(() -> decodeAttributeChanges(index)));
+            // The encoded size bounds that of the values.
+            attributeHeapBytes += (long) ATTRIBUTE_BYTES * attributeCount + reader.getPosition() - bodyPositions[index];
+        } else {
+            unindexedAttributeCount += attributeCount;
+        }
         payloadPositions[index + 1] = Math.addExact(payloadPositions[index], payloadLength);
         controlIndexes[index + 1] = controls.size();
-        return operationCount;
     }
 
     private static void checkContiguous(long offset, int length, long expectedOffset) {
@@ -211,6 +230,32 @@ public final class LogHeader {
         return appendCount;
     }
 
+    /** Returns the number of attribute operations for which this header never retains an object. */
+    public int getUnindexedAttributeCount() {
+        return unindexedAttributeCount;
+    }
+
+    public boolean hasAttributeDeletions() {
+        return hasAttributeDeletions;
+    }
+
+    /** Returns those of {@link #segments()} that change attributes. */
+    public Stream<SegmentOperations> streamAttributeSections() {
+        return attributeSections.stream().mapToObj(this::getSegment);
+    }
+
+    AttributeChanges getAttributeChanges(int index) {
+        if (!attributeSections.get(index)) {
+            return AttributeChanges.NONE;
+        }
+        Supplier<AttributeChanges> indexed = attributeIndexes.get(index);
+        return indexed == null ? decodeAttributeChanges(index) : indexed.get();
+    }
+
+    private AttributeChanges decodeAttributeChanges(int index) {
+        return AttributeChanges.ofOperations(getSegment(index).decodeOperations());
+    }
+
     public int getPayloadBytes() {
         return sizeBytes() - payloadPositions[0];
     }
@@ -220,7 +265,7 @@ public final class LogHeader {
         return appendCount > 0 && getPayloadBytes() / appendCount >= MIN_COMBINED_APPEND_BYTES;
     }
 
-    /** Returns the operations other than appends, in the order of {@link #segments()}. */
+    /** Returns the operations other than appends and changes of attributes, in the order of {@link #segments()}. */
     public List<LogOperation> getControlOperations() {
         return controlOperations;
     }
@@ -252,10 +297,6 @@ public final class LogHeader {
     /** Returns the position in the chunk of each segment's payloads. */
     int[] copyPayloadPositions() {
         return payloadPositions.clone();
-    }
-
-    boolean hasSegmentControls(int index) {
-        return segmentControlIndexes.get(index);
     }
 
     List<LogOperation> sliceControlOperations(int index) {

@@ -37,14 +37,13 @@ public record SegmentOperations(
         });
     }
 
-    /** Returns the operations other than appends, in commit order. */
+    /** Returns the operations other than appends and changes of attributes, in commit order. */
     public List<LogOperation> getControlOperations() {
         return header.sliceControlOperations(index);
     }
 
-    /** Returns whether an operation is neither an append nor a change of attributes. */
-    public boolean hasSegmentControls() {
-        return header.hasSegmentControls(index);
+    public AttributeChanges getAttributeChanges() {
+        return header.getAttributeChanges(index);
     }
 
     public long getEndOffset() {

@@ -50,17 +50,13 @@ public sealed class AttributeTables {
                     new Key(segmentId, new AttributeKey(range.namespace(), range.firstIndex())));
         }
 
-        public static int compare(long segmentId, AttributeKey key, long otherSegmentId, AttributeKey otherKey) {
-            return ComparisonChain.start()
-                    .compare(segmentId, otherSegmentId)
-                    .compare(Long.compareUnsigned(key.namespace(), otherKey.namespace()), 0)
-                    .compare(otherKey.index(), key.index())
-                    .result();
-        }
-
         @Override
         public int compareTo(Key other) {
-            return compare(segmentId, attributeKey, other.segmentId, other.attributeKey);
+            return ComparisonChain.start()
+                    .compare(segmentId, other.segmentId)
+                    .compare(Long.compareUnsigned(attributeKey.namespace(), other.attributeKey.namespace()), 0)
+                    .compare(other.attributeKey.index(), attributeKey.index())
+                    .result();
         }
     }
 

@@ -2,41 +2,38 @@ package io.epochstore.core.state.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import com.google.common.collect.Sets;
-import com.google.common.collect.TreeRangeSet;
 import io.epochstore.core.api.Attribute;
-import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeRange;
+import io.epochstore.core.format.layout.LogKey;
+import io.epochstore.core.format.log.AttributeChanges;
 import io.epochstore.core.format.log.LogHeader;
-import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.log.SegmentOperations;
 import io.epochstore.core.format.metadata.AttributeTables;
 import io.epochstore.core.format.table.Row;
-import io.epochstore.runtime.RadixSort;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the attribute operations of the live log to the rows of the tables, for row loads and for checkpoints. Methods block. */
 public final class AttributeRows {
-    private static final Comparator<LogOperation.PutAttribute> ROW_ORDER = (left, right) -> AttributeTables.Key.compare(
-            left.segmentId(),
-            left.attribute().key(),
-            right.segmentId(),
-            right.attribute().key());
-
-    private record Namespace(long segmentId, long namespace) {}
+    /** What consecutive log chunks change in the attributes of a segment. */
+    private record SegmentChanges(long segmentId, AttributeChanges changes) {}
 
     private AttributeRows() {}
 
@@ -46,31 +43,55 @@ public final class AttributeRows {
      */
     public static Map<AttributeTables.Key, Attribute> loadFingerprints(
             Snapshot snapshot, List<AttributeTables.Key> keys) {
-        NavigableSet<AttributeTables.Key> unchangedKeys = new TreeSet<>(keys);
+        Map<Long, NavigableSet<AttributeTables.Key>> keysBySegment = new TreeMap<>();
+        keys.forEach(key -> keysBySegment
+                .computeIfAbsent(key.segmentId(), _ -> new TreeSet<>())
+                .add(key));
+        NavigableSet<AttributeTables.Key> unchangedKeys = new TreeSet<>();
         Map<AttributeTables.Key, Attribute> attributes = new HashMap<>();
-        for (long segmentId : keys.stream()
-                .mapToLong(AttributeTables.Key::segmentId)
-                .distinct()
-                .toArray()) {
+        keysBySegment.forEach((segmentId, remainingKeys) -> {
             for (Snapshot.Section section : snapshot.findSections(segmentId).reversed()) {
-                for (LogOperation operation :
-                        section.operations().getControlOperations().reversed()) {
-                    if (operation instanceof LogOperation.PutAttribute(long _, Attribute attribute)) {
-                        var key = new AttributeTables.Key(segmentId, attribute.key());
-                        if (unchangedKeys.remove(key)) {
-                            attributes.put(key, attribute.withFingerprint());
-                        }
-                    } else if (operation instanceof LogOperation.DeleteAttributes(long _, AttributeRange range)) {
-                        Sets.subSet(unchangedKeys, AttributeTables.Key.toRange(segmentId, range))
-                                .clear();
-                    }
+                if (!remainingKeys.isEmpty()) {
+                    AttributeChanges changes = section.operations().getAttributeChanges();
+                    removePutKeys(changes, remainingKeys, (key, put) -> attributes.put(key, put.withFingerprint()));
+                    removeDeletedKeys(changes, remainingKeys);
                 }
             }
-        }
+            unchangedKeys.addAll(remainingKeys);
+        });
         snapshot.tables()
                 .getAttributes()
                 .forEachAttribute(unchangedKeys, (key, stored) -> attributes.put(key, stored.withFingerprint()));
         return attributes;
+    }
+
+    /** Searches {@code keys} and the puts alternately, so its time depends on whichever are fewer. */
+    private static void removePutKeys(
+            AttributeChanges changes,
+            NavigableSet<AttributeTables.Key> keys,
+            BiConsumer<AttributeTables.Key, Attribute> onPut) {
+        for (AttributeTables.Key key = Iterables.getFirst(keys, null); key != null; key = keys.higher(key)) {
+            List<Attribute> puts = changes.getPutsFrom(key.attributeKey());
+            if (puts.isEmpty()) {
+                return;
+            }
+            key = new AttributeTables.Key(key.segmentId(), puts.getFirst().key());
+            if (keys.remove(key)) {
+                onPut.accept(key, puts.getFirst());
+            }
+        }
+    }
+
+    private static void removeDeletedKeys(AttributeChanges changes, NavigableSet<AttributeTables.Key> keys) {
+        for (AttributeTables.Key key = Iterables.getFirst(keys, null); key != null; key = keys.higher(key)) {
+            List<AttributeRange> deletions = changes.getDeletionsFrom(key.attributeKey());
+            if (deletions.isEmpty()) {
+                return;
+            }
+            Range<AttributeTables.Key> deleted = AttributeTables.Key.toRange(key.segmentId(), deletions.getFirst());
+            Sets.subSet(keys, deleted).clear();
+            key = deleted.upperEndpoint();
+        }
     }
 
     /**
@@ -80,56 +101,49 @@ public final class AttributeRows {
      * @param stored the rows before {@code log}
      */
     public static void writeRows(List<LogHeader> log, AttributeTables stored, Consumer<Row> output) {
-        // Overlapping deletions are joined, so that no stored row or tombstone is scanned twice.
-        Map<Namespace, RangeSet<Long>> deletions = new TreeMap<>(Comparator.comparingLong(Namespace::segmentId)
-                .thenComparing(Namespace::namespace, Long::compareUnsigned));
-        List<LogOperation.PutAttribute> survivingPuts = new ArrayList<>();
-        for (LogHeader header : log.reversed()) {
-            for (LogOperation operation : header.getControlOperations().reversed()) {
-                if (operation instanceof LogOperation.DeleteAttributes(long segmentId, AttributeRange range)) {
-                    deletions
-                            .computeIfAbsent(new Namespace(segmentId, range.namespace()), _ -> TreeRangeSet.create())
-                            .add(Range.closed(range.firstIndex(), range.lastIndex()));
-                } else if (operation instanceof LogOperation.PutAttribute put) {
-                    AttributeKey key = put.attribute().key();
-                    RangeSet<Long> laterDeletions = deletions.get(new Namespace(put.segmentId(), key.namespace()));
-                    if (laterDeletions == null || !laterDeletions.contains(key.index())) {
-                        survivingPuts.add(put);
-                    }
+        Iterator<AttributeTables.KeyRange> deletions = Iterators.concat(Iterators.transform(
+                iterateChanges(
+                        log.stream().filter(LogHeader::hasAttributeDeletions).toList()),
+                segment -> Iterators.transform(
+                        segment.changes.deletions().iterator(),
+                        range -> new AttributeTables.KeyRange(segment.segmentId, range))));
+        PeekingIterator<Row> tombstones = Iterators.peekingIterator(stored.iterateTombstones(deletions));
+        iterateChanges(log).forEachRemaining(segment -> writePuts(segment, tombstones, output));
+        tombstones.forEachRemaining(output);
+        iterateChanges(log).forEachRemaining(segment -> writeExpiries(segment, output));
+    }
+
+    /** Returns the changes by ascending segment id. It decodes those of one segment at a time. */
+    private static Iterator<SegmentChanges> iterateChanges(List<LogHeader> log) {
+        Map<LogKey, Integer> logIndexes = new HashMap<>();
+        log.forEach(header -> logIndexes.put(header.key(), logIndexes.size()));
+        PeekingIterator<SegmentOperations> sections = Iterators.peekingIterator(Iterators.mergeSorted(
+                log.stream()
+                        .map(header -> header.streamAttributeSections().iterator())
+                        .toList(),
+                Comparator.comparingLong(SegmentOperations::segmentId)
+                        .thenComparingInt(section ->
+                                requireNonNull(logIndexes.get(section.header().key())))));
+        return new AbstractIterator<>() {
+            @Override
+            protected @Nullable SegmentChanges computeNext() {
+                if (!sections.hasNext()) {
+                    return endOfData();
                 }
+                long segmentId = requireNonNull(sections.peek()).segmentId();
+                List<SegmentOperations> group = new ArrayList<>();
+                while (sections.hasNext() && requireNonNull(sections.peek()).segmentId() == segmentId) {
+                    group.add(sections.next());
+                }
+                return new SegmentChanges(segmentId, AttributeChanges.ofSections(group));
             }
-        }
-        List<AttributeTables.KeyRange> ranges = new ArrayList<>();
-        deletions.forEach((namespace, rangeSet) -> rangeSet.asDescendingSetOfRanges()
-                .forEach(indexes -> ranges.add(new AttributeTables.KeyRange(
-                        namespace.segmentId(),
-                        new AttributeRange(namespace.namespace(), indexes.lowerEndpoint(), indexes.upperEndpoint())))));
-        List<LogOperation.PutAttribute> puts = sortLatestPuts(survivingPuts);
-        writeAttributes(puts, Iterators.peekingIterator(stored.iterateTombstones(ranges.iterator())), output);
-        writeExpiries(puts, output);
+        };
     }
 
-    /** Returns the last of the {@code newestFirst} puts of each key, in the order of their rows. */
-    private static List<LogOperation.PutAttribute> sortLatestPuts(List<LogOperation.PutAttribute> newestFirst) {
-        // The radix sort leaves only the few puts of each segment to compare. Both sorts are stable.
-        List<LogOperation.PutAttribute> puts = new ArrayList<>(newestFirst.size());
-        for (int index : RadixSort.sortIndexes(newestFirst.stream()
-                .mapToLong(LogOperation.PutAttribute::segmentId)
-                .toArray())) {
-            puts.add(newestFirst.get(index));
-        }
-        puts.sort(ROW_ORDER);
-        return IntStream.range(0, puts.size())
-                .filter(index -> index == 0 || ROW_ORDER.compare(puts.get(index - 1), puts.get(index)) != 0)
-                .mapToObj(puts::get)
-                .toList();
-    }
-
-    /** Merges two sorted sequences. A put follows the deletions that contain it, and so replaces their tombstone. */
-    private static void writeAttributes(
-            List<LogOperation.PutAttribute> puts, PeekingIterator<Row> tombstones, Consumer<Row> output) {
-        for (LogOperation.PutAttribute put : puts) {
-            Row row = AttributeTables.encodeAttribute(put.segmentId(), put.attribute());
+    /** Writes the puts, and the {@code tombstones} before them. A put replaces the tombstone of its key. */
+    private static void writePuts(SegmentChanges segment, PeekingIterator<Row> tombstones, Consumer<Row> output) {
+        for (Attribute put : segment.changes.puts()) {
+            Row row = AttributeTables.encodeAttribute(segment.segmentId, put);
             while (tombstones.hasNext()
                     && Arrays.compareUnsigned(requireNonNull(tombstones.peek()).getKey(), row.getKey()) <= 0) {
                 Row tombstone = requireNonNull(tombstones.next());
@@ -139,14 +153,12 @@ public final class AttributeRows {
             }
             output.accept(row);
         }
-        tombstones.forEachRemaining(output);
     }
 
-    private static void writeExpiries(List<LogOperation.PutAttribute> sortedPuts, Consumer<Row> output) {
-        sortedPuts.stream()
-                .filter(put -> put.attribute().expiryOffset() != Attribute.NEVER_EXPIRES)
-                .sorted(Comparator.comparingLong(LogOperation.PutAttribute::segmentId)
-                        .thenComparingLong(put -> put.attribute().expiryOffset()))
-                .forEachOrdered(put -> output.accept(AttributeTables.encodeExpiry(put.segmentId(), put.attribute())));
+    private static void writeExpiries(SegmentChanges segment, Consumer<Row> output) {
+        segment.changes.puts().stream()
+                .filter(put -> put.expiryOffset() != Attribute.NEVER_EXPIRES)
+                .sorted(Comparator.comparingLong(Attribute::expiryOffset))
+                .forEachOrdered(put -> output.accept(AttributeTables.encodeExpiry(segment.segmentId, put)));
     }
 }

@@ -4,10 +4,11 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.epochstore.core.api.Attribute;
+import io.epochstore.core.api.AttributeKey;
 import io.epochstore.core.api.AttributeRange;
 import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.MemoryBudget;
-import io.epochstore.core.format.log.LogOperation;
+import io.epochstore.core.format.log.AttributeChanges;
 import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.runtime.Scheduler;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import java.util.TreeMap;
 /**
  * Scans the attributes of one container's segments, in the tables and the live log. Thread-safe; methods block.
  *
- * <p>A replay of the log can take milliseconds, and tasks share their threads in arrival order. Scans therefore replay one at a
+ * <p>A replay of the log searches each section of the segment. It can still take milliseconds if it crosses expired puts, and tasks share their threads in arrival order. Scans therefore replay one at a
  * time, their tenants in turn, so that the tasks of commits do not queue behind thousands of them.
  */
 public final class AttributeScanner {
@@ -78,14 +79,7 @@ public final class AttributeScanner {
         replayPermit.acquireBlocking(tenant, 1, scheduler);
         try {
             for (Snapshot.Section section : snapshot.findSections(segmentId).reversed()) {
-                for (LogOperation operation :
-                        section.operations().getControlOperations().reversed()) {
-                    if (operation instanceof LogOperation.PutAttribute put) {
-                        page.addPut(put.attribute());
-                    } else if (operation instanceof LogOperation.DeleteAttributes deletion) {
-                        page.addDeletion(deletion.range());
-                    }
-                }
+                page.addChanges(section.operations().getAttributeChanges());
             }
         } finally {
             replayPermit.release(tenant, 1);
@@ -107,6 +101,23 @@ public final class AttributeScanner {
             this.limit = limit;
         }
 
+        /** Visits only the changes that can affect the page. */
+        void addChanges(AttributeChanges changes) {
+            AttributeKey topKey = new AttributeKey(range.namespace(), range.lastIndex());
+            for (Attribute put : changes.getPutsFrom(topKey)) {
+                if (!range.contains(put.key())) {
+                    break;
+                }
+                addPut(put);
+            }
+            for (AttributeRange deleted : changes.getDeletionsFrom(topKey)) {
+                if (deleted.namespace() != range.namespace() || deleted.lastIndex() < range.firstIndex()) {
+                    break;
+                }
+                absentIndexes.add(Range.closed(deleted.firstIndex(), deleted.lastIndex()));
+            }
+        }
+
         void addPut(Attribute attribute) {
             long index = attribute.key().index();
             if (!range.contains(attribute.key()) || attributes.containsKey(index) || absentIndexes.contains(index)) {
@@ -122,14 +133,6 @@ public final class AttributeScanner {
             }
             if (attributes.size() == limit) {
                 range = new AttributeRange(range.namespace(), attributes.firstKey(), range.lastIndex());
-            }
-        }
-
-        void addDeletion(AttributeRange deleted) {
-            if (deleted.namespace() == range.namespace()
-                    && deleted.firstIndex() <= range.lastIndex()
-                    && deleted.lastIndex() >= range.firstIndex()) {
-                absentIndexes.add(Range.closed(deleted.firstIndex(), deleted.lastIndex()));
             }
         }
     }

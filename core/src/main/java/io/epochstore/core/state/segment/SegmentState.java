@@ -58,7 +58,7 @@ public final class SegmentState {
 
     /** Applies this segment's part of a committed log chunk. */
     void replay(SegmentOperations section) {
-        if (isDeleted() || section.hasSegmentControls()) {
+        if (isDeleted() || !section.getControlOperations().isEmpty()) {
             section.decodeOperations()
                     .forEach(operation -> apply(operation, section.header().commitTimeMillis()));
         } else if (section.payloadLength() > 0) {

@@ -144,8 +144,8 @@ public record Snapshot(MetadataView tables, List<LiveChunk> log) {
     }
 
     static void replaySegment(SegmentOperations section, Map<Long, SegmentState> segments) {
-        if (section.hasSegmentControls()
-                && section.getControlOperations().getFirst() instanceof LogOperation.CreateSegment create) {
+        List<LogOperation> controls = section.getControlOperations();
+        if (!controls.isEmpty() && controls.getFirst() instanceof LogOperation.CreateSegment create) {
             segments.put(section.segmentId(), new SegmentState(create));
         }
         SegmentState segment = segments.get(section.segmentId());

@@ -22,6 +22,9 @@ public final class Charges {
     /** The part of that charge that an append returns at its commit, after which only its encoded header remains. */
     private static final int UNCOMMITTED_APPEND_BYTES = 384;
 
+    /** Likewise for an attribute operation that stays encoded. The rest covers its 30 bytes in the header. */
+    private static final int UNCOMMITTED_ATTRIBUTE_BYTES = 544;
+
     /** For each byte of a name or an attribute value, which a log chunk's header holds both encoded and decoded. */
     private static final int NAME_MULTIPLIER = 16;
 
@@ -68,7 +71,8 @@ public final class Charges {
 
     /** Returns what the commit of {@code header} frees. One append for each segment keeps its charge, for the extent row. */
     static long computeReleasedAtCommit(LogHeader header) {
-        return (long) Math.max(0, header.getAppendCount() - header.segments().size()) * UNCOMMITTED_APPEND_BYTES;
+        return (long) Math.max(0, header.getAppendCount() - header.segments().size()) * UNCOMMITTED_APPEND_BYTES
+                + (long) header.getUnindexedAttributeCount() * UNCOMMITTED_ATTRIBUTE_BYTES;
     }
 
     /** Like {@link #computeForOperation}, for an append of {@code length} bytes. */

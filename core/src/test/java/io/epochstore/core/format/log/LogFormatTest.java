@@ -137,7 +137,12 @@ class LogFormatTest {
         LogHeader header = readHeader(openReader(encodeBatch(batch)));
 
         assertThat(header.getNameChanges()).containsExactly(deletion, creation);
-        assertThat(header.segments()).map(SegmentOperations::hasSegmentControls).containsExactly(false, true, true);
+        assertThat(header.segments())
+                .map(SegmentOperations::getControlOperations)
+                .containsExactly(List.of(), List.of(deletion), List.of(creation));
+        assertThat(header.segments())
+                .map(section -> section.getAttributeChanges().puts())
+                .containsExactly(List.of(attribute), List.of(attribute), List.of());
     }
 
     @Test

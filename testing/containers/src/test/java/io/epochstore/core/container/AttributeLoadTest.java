@@ -18,6 +18,7 @@ import io.epochstore.core.api.Limits;
 import io.epochstore.core.api.OffsetRange;
 import io.epochstore.core.api.OpenedWriter;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.RetainedHeap;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
@@ -184,6 +185,67 @@ class AttributeLoadTest {
                     assertThat(traffic.sumReadBytes("/table/"))
                             .isLessThan(attributeCount / 2L * LARGE_VALUE.getSizeBytes());
                 });
+    }
+
+    /** Lookups share their threads with the commits of all containers. The fastest of many is independent of the machine's load. */
+    @Test
+    void timeOfALookupDoesNotGrowWithThePutsInTheLiveLog() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    cluster.store.setLatencyModel(_ -> Duration.ZERO);
+                    Writer writer = cluster.createSegment(container, "truck");
+                    long smallLogNanos = measureFastestLookupNanos(cluster, container);
+                    cluster.await(container.checkpointNow());
+                    int attributeCount = 100_000;
+                    appendEach(
+                            cluster,
+                            container,
+                            writer,
+                            attributeCount,
+                            index -> createExpiringPut(index, AttributeValue.ofLongs()));
+                    long largeLogNanos = measureFastestLookupNanos(cluster, container);
+                    assertThat(countStoredAttributes(cluster, writer)).isZero();
+                    assertThat((double) largeLogNanos / smallLogNanos).isLessThan(10);
+                });
+    }
+
+    @Test
+    void liveLogRetainsNoObjectsForTheFewAttributesOfEachSegment() {
+        runScenario(
+                ContainerConfig.DEFAULT,
+                /* seedCount= */ 1,
+                cluster -> {
+                    Container container = cluster.openContainer("a");
+                    List<Writer> writers = createSegments(cluster, container, 1000);
+                    int putsPerAppend = 16;
+                    var metadata = new AppendMetadata(AttributeUpdate.ofPuts(IntStream.range(0, putsPerAppend)
+                            .mapToObj(index ->
+                                    new AttributeUpdate.Put(new AttributeKey(0, index), AttributeValue.ofLongs()))
+                            .toList()));
+                    appendToAll(cluster, container, writers, 1, metadata);
+                    cluster.await(container.checkpointNow());
+                    int roundCount = 20;
+                    long retainedBytes = RetainedHeap.measureBytes(() -> IntStream.range(0, roundCount)
+                            .forEach(round -> appendToAll(cluster, container, writers, 2 + round, metadata)));
+                    int putCount = roundCount * writers.size() * putsPerAppend;
+                    // This includes the chunk's content and its copy in the simulated store.
+                    assertThat(retainedBytes / putCount).isLessThan(100);
+                    assertThat(cluster.getAppendBudget("a").getUsedBytes() / putCount)
+                            .isBetween(200L, 400L);
+                });
+    }
+
+    private static long measureFastestLookupNanos(TestCluster cluster, Container container) {
+        long minNanos = Long.MAX_VALUE;
+        for (int count = 0; count < 2000; count++) {
+            long startNanos = System.nanoTime();
+            cluster.await(container.scanUnconfirmedAttributes("truck", AttributeRange.upTo(0, Long.MAX_VALUE), 1));
+            minNanos = Math.min(minNanos, System.nanoTime() - startNanos);
+        }
+        return minNanos;
     }
 
     private static ContainerConfig withBlockCache(long sizeBytes) {
