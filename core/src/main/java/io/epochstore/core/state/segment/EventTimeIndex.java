@@ -23,7 +23,7 @@ public final class EventTimeIndex {
     /** Holds the maximum event time, and that of the latest append. */
     public static final AttributeKey STATE_KEY = new AttributeKey(-1, 0);
 
-    /** The most conditions, deletions and puts that one event time adds to an append. */
+    /** The items for which an event time is charged. That also covers its operations: three puts and up to eight deletions. */
     public static final int MAX_ITEM_COUNT = 5;
 
     public static final int MAX_VALUE_BYTES = 4 * Long.BYTES;
@@ -34,12 +34,11 @@ public final class EventTimeIndex {
 
     private EventTimeIndex() {}
 
-    /** Returns the update for an append at {@code offsets}, given the value of {@link #STATE_KEY}. */
-    public static AttributeUpdate planUpdate(Optional<AttributeValue> state, long timeMillis, OffsetRange offsets) {
-        long maxTimeMillis = state.orElse(INITIAL_STATE).getLong(0);
-        long lastTimeMillis = state.orElse(INITIAL_STATE).getLong(1);
+    /** Returns the update for an append at {@code offsets} that follows {@code state}. */
+    public static AttributeUpdate planUpdate(EventTimeState state, long timeMillis, OffsetRange offsets) {
+        long maxTimeMillis = state.maxTimeMillis();
         List<AttributeUpdate.Put> puts = new ArrayList<>();
-        if (timeMillis != lastTimeMillis) {
+        if (timeMillis != state.getLatestTimeMillis()) {
             puts.add(new AttributeUpdate.Put(
                     STATE_KEY, AttributeValue.ofLongs(Math.max(maxTimeMillis, timeMillis), timeMillis)));
         }
@@ -47,10 +46,7 @@ public final class EventTimeIndex {
             puts.add(createEntry(STARTS_NAMESPACE, maxTimeMillis + 1, offsets.startOffset()));
         }
         puts.add(createEntry(ENDS_NAMESPACE, timeMillis, offsets.endOffset()));
-        List<AttributeRange> deletions = timeMillis < lastTimeMillis
-                ? List.of(new AttributeRange(ENDS_NAMESPACE, timeMillis + 1, lastTimeMillis))
-                : List.of();
-        return new AttributeUpdate(List.of(), deletions, puts);
+        return new AttributeUpdate(List.of(), state.planDeletions(ENDS_NAMESPACE, timeMillis), puts);
     }
 
     /** Implements {@link io.epochstore.core.api.SegmentStore#findEventTimeRange}. Blocks. */

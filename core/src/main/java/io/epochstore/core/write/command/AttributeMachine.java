@@ -1,5 +1,6 @@
 package io.epochstore.core.write.command;
 
+import io.epochstore.core.state.segment.EventTimeState;
 import io.epochstore.core.api.AppendMetadata;
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeUpdate;
@@ -52,7 +53,7 @@ record AttributeMachine(GroupCommit log, CachedRows rows) {
         List<LogOperation.AttributeOperation> operations = new ArrayList<>();
         addOperations(segmentId, metadata.update(), offsets, operations);
         metadata.eventTimeMillis().ifPresent(timeMillis -> {
-            Optional<AttributeValue> state = rows.eventTimes.findState(segment);
+            EventTimeState state = rows.eventTimes.getState(segment);
             addOperations(segmentId, EventTimeIndex.planUpdate(state, timeMillis, offsets), offsets, operations);
         });
         return operations;
@@ -62,6 +63,15 @@ record AttributeMachine(GroupCommit log, CachedRows rows) {
         for (LogOperation.AttributeOperation operation : operations) {
             rows.attributes.applyOperation(operation, commandSerial);
             rows.eventTimes.applyOperation(operation, commandSerial);
+            log.addOperation(operation);
+        }
+    }
+
+    /** Like {@link #applyOperations}, for those of an import, which may change the event time index. */
+    void importOperations(List<LogOperation.AttributeOperation> operations, long commandSerial) {
+        for (LogOperation.AttributeOperation operation : operations) {
+            rows.attributes.applyOperation(operation, commandSerial);
+            rows.eventTimes.importOperation(operation, commandSerial);
             log.addOperation(operation);
         }
     }

@@ -1,55 +1,69 @@
 package io.epochstore.core.write.command;
 
 import io.epochstore.core.api.Attribute;
-import io.epochstore.core.api.AttributeValue;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.state.segment.EventTimeIndex;
+import io.epochstore.core.state.segment.EventTimeState;
 import io.epochstore.core.state.segment.SegmentState;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cached {@linkplain EventTimeIndex#STATE_KEY state attributes} of event time indexes, by segment id. Every append with an
- * event time needs one, so a row takes a fifth of one in {@link AttributeCache}.
+ * The cached states of event time indexes, by segment id. Every append with an event time needs one, so a row takes a fifth of one
+ * in {@link AttributeCache}.
  *
- * <p>The column is the maximum time. The attachment is the latest time if that differs, or the whole attribute if an import has
- * given it an expiry or another size.
+ * <p>The column is the maximum time. A segment with late times has its {@link EventTimeState#endTimes} attached, and one whose
+ * state expires all of that state.
  */
-final class EventTimeRows extends RowTable<Long, Attribute> {
+final class EventTimeRows extends RowTable<Long, EventTimeState> {
     private static final int MAX_TIME = 0;
-    private static final int BOXED_TIME_BYTES = 2 * Long.BYTES;
-    private static final int ATTRIBUTE_BYTES = 128;
+    private static final int ARRAY_OVERHEAD_BYTES = 16;
+    private static final int EXPIRING_STATE_BYTES = 64;
 
     EventTimeRows(int maxRowCount, long hashSeed) {
         super(/* keyWords= */ 1, /* valueWords= */ 1, maxRowCount, hashSeed);
     }
 
-    /** Returns the state of a pinned segment, unless it is absent or expired. */
-    Optional<AttributeValue> findState(SegmentState segment) {
-        int row = findOrInsertRow(segment.getId(), 0, 0);
-        if (!exists(row)) {
-            return Optional.empty();
-        }
-        long maxTimeMillis = getValue(row, MAX_TIME);
-        return getAttachment(row) instanceof Attribute imported
-                ? Optional.of(imported.value()).filter(_ -> !imported.isExpired(segment.getStartOffset()))
-                : Optional.of(AttributeValue.ofLongs(
-                        maxTimeMillis, getAttachment(row) instanceof Long latest ? latest : maxTimeMillis));
+    /** Returns the state of a pinned segment. */
+    EventTimeState getState(SegmentState segment) {
+        EventTimeState state = readState(findOrInsertRow(segment.getId(), 0, 0));
+        return state.expiryOffset() <= segment.getStartOffset() ? EventTimeState.INITIAL : state;
     }
 
+    /** Applies an operation of an update or an append. An append with an event time has pinned the row. */
     void applyOperation(LogOperation.AttributeOperation operation, long commandSerial) {
-        switch (operation) {
-            case LogOperation.PutAttribute(long segmentId, Attribute attribute) -> {
-                if (attribute.key().equals(EventTimeIndex.STATE_KEY)) {
-                    put(segmentId, attribute.withFingerprint(), commandSerial);
-                }
-            }
-            case LogOperation.DeleteAttributes deletion -> {
-                if (deletion.range().contains(EventTimeIndex.STATE_KEY)) {
-                    put(deletion.segmentId(), null, commandSerial);
-                }
+        if (operation instanceof LogOperation.PutAttribute(long segmentId, Attribute attribute)
+                && attribute.key().equals(EventTimeIndex.STATE_KEY)) {
+            put(segmentId, readState(findOrInsertRow(segmentId, 0, 0)).advance(attribute), commandSerial);
+        }
+    }
+
+    /** Applies an operation of an import, which can change any attribute of the index, and has not pinned the row. */
+    void importOperation(LogOperation.AttributeOperation operation, long commandSerial) {
+        long segmentId = operation.segmentId();
+        if (operation instanceof LogOperation.PutAttribute put && put.attribute().key().equals(EventTimeIndex.STATE_KEY)) {
+            put(segmentId, EventTimeState.decode(put.attribute()), commandSerial);
+        } else if (operation instanceof LogOperation.DeleteAttributes deletion
+                && deletion.range().contains(EventTimeIndex.STATE_KEY)) {
+            put(segmentId, null, commandSerial);
+        } else {
+            int row = findOrInsertRow(segmentId, 0, 0);
+            if (isLoaded(row) && exists(row)) {
+                put(segmentId, readState(row).withoutEarlierEntries(), commandSerial);
             }
         }
+    }
+
+    private EventTimeState readState(int row) {
+        if (!exists(row)) {
+            return EventTimeState.INITIAL;
+        }
+        long maxTimeMillis = getValue(row, MAX_TIME);
+        return getAttachment(row) instanceof EventTimeState expiring
+                ? expiring
+                : new EventTimeState(
+                        maxTimeMillis,
+                        getAttachment(row) instanceof long[] endTimes ? endTimes : new long[] {maxTimeMillis},
+                        Attribute.NEVER_EXPIRES);
     }
 
     @Override
@@ -59,18 +73,19 @@ final class EventTimeRows extends RowTable<Long, Attribute> {
 
     @Override
     @Nullable
-    Object encodeValue(int row, Attribute state) {
-        if (state.expiryOffset() != Attribute.NEVER_EXPIRES || state.value().getSizeBytes() != 2 * Long.BYTES) {
+    Object encodeValue(int row, EventTimeState state) {
+        if (state.expiryOffset() != Attribute.NEVER_EXPIRES) {
             return state;
         }
-        long maxTimeMillis = state.value().getLong(0);
-        long latestTimeMillis = state.value().getLong(1);
-        setValue(row, MAX_TIME, maxTimeMillis);
-        return latestTimeMillis == maxTimeMillis ? null : latestTimeMillis;
+        setValue(row, MAX_TIME, state.maxTimeMillis());
+        return state.endTimes().length == 1 && state.getLatestTimeMillis() == state.maxTimeMillis() ? null : state.endTimes();
     }
 
     @Override
     int estimateAttachmentBytes(@Nullable Object attachment) {
-        return attachment == null ? 0 : attachment instanceof Long ? BOXED_TIME_BYTES : ATTRIBUTE_BYTES;
+        if (attachment instanceof long[] endTimes) {
+            return ARRAY_OVERHEAD_BYTES + Long.BYTES * endTimes.length;
+        }
+        return attachment == null ? 0 : EXPIRING_STATE_BYTES;
     }
 }

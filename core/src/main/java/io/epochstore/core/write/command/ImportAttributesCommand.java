@@ -134,14 +134,14 @@ public final class ImportAttributesCommand extends Command<Long> {
                 writerId -> isExclusive && writerId.getLeastSignificantBits() != creationToken,
                 serial);
         machine.getAttributes()
-                .applyOperations(
+                .importOperations(
                         metadata.deletedKeys().stream()
                                 .<LogOperation.AttributeOperation>map(
                                         key -> new LogOperation.DeleteAttributes(segmentId, key.toRange()))
                                 .toList(),
                         serial);
         machine.getAttributes()
-                .applyOperations(
+                .importOperations(
                         metadata.attributes().stream()
                                 .<LogOperation.AttributeOperation>map(
                                         attribute -> new LogOperation.PutAttribute(segmentId, attribute))

@@ -1,5 +1,6 @@
 package io.epochstore.core.write.command;
 
+import io.epochstore.core.state.segment.EventTimeState;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.epochstore.core.api.Attribute;
@@ -28,7 +29,7 @@ record RowLoad(
         RowTable.Load<String, NameRows.Binding> names,
         RowTable.Load<WriterKey, WriterState> writers,
         RowTable.Load<AttributeTables.Key, Attribute> attributes,
-        RowTable.Load<Long, Attribute> eventTimes) {
+        RowTable.Load<Long, EventTimeState> eventTimes) {
     private static final int MAX_CONCURRENT_ROW_READS = 256;
 
     /**
@@ -89,13 +90,13 @@ record RowLoad(
         eventTimes.installFailure(failure);
     }
 
-    private static Map<Long, Attribute> loadEventTimes(Snapshot snapshot, List<Long> segmentIds) {
-        Map<Long, Attribute> states = new HashMap<>();
+    private static Map<Long, EventTimeState> loadEventTimes(Snapshot snapshot, List<Long> segmentIds) {
+        Map<Long, EventTimeState> states = new HashMap<>();
         AttributeRows.loadFingerprints(
                         snapshot,
                         Lists.transform(
                                 segmentIds, segmentId -> new AttributeTables.Key(segmentId, EventTimeIndex.STATE_KEY)))
-                .forEach((key, state) -> states.put(key.segmentId(), state));
+                .forEach((key, state) -> states.put(key.segmentId(), EventTimeState.decode(state)));
         return states;
     }
 
