@@ -111,7 +111,7 @@ public sealed class AttributeTables {
                 return endOfData();
             }
 
-            /** An index can only have overflowed if the gap has no row. */
+            // An index can only have overflowed if the gap has no row.
             private void reportGap(long gapBytes, long gapFirstIndex) {
                 if (gapBytes >= TableView.UNCHARGED_SCAN_BYTES) {
                     onLongGap.accept(new AttributeRange(range.namespace(), gapFirstIndex, gapLastIndex));

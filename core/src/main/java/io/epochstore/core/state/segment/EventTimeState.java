@@ -41,7 +41,8 @@ public record EventTimeState(long maxTimeMillis, long[] endTimes, long expiryOff
     /** Returns the state after an append has stored {@code attribute}. It remembers twice as many entries if that needed a range deletion. */
     public EventTimeState advance(Attribute attribute) {
         long timeMillis = attribute.value().getLong(1);
-        long[] times = new long[timeMillis < getBound() ? Math.min(2 * endTimes.length, MAX_END_TIMES) : endTimes.length];
+        long[] times =
+                new long[timeMillis < getBound() ? Math.min(2 * endTimes.length, MAX_END_TIMES) : endTimes.length];
         times[0] = timeMillis;
         int source = 0;
         while (source < endTimes.length && endTimes[source] >= timeMillis) {

@@ -1,6 +1,5 @@
 package io.epochstore.core.write.command;
 
-import io.epochstore.core.state.segment.EventTimeState;
 import io.epochstore.core.api.AppendMetadata;
 import io.epochstore.core.api.Attribute;
 import io.epochstore.core.api.AttributeUpdate;
@@ -10,6 +9,7 @@ import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.OffsetRange;
 import io.epochstore.core.format.log.LogOperation;
 import io.epochstore.core.state.segment.EventTimeIndex;
+import io.epochstore.core.state.segment.EventTimeState;
 import io.epochstore.core.state.segment.Rejections;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.write.commit.Charges;

@@ -40,7 +40,8 @@ final class EventTimeRows extends RowTable<Long, EventTimeState> {
     /** Applies an operation of an import, which can change any attribute of the index, and has not pinned the row. */
     void importOperation(LogOperation.AttributeOperation operation, long commandSerial) {
         long segmentId = operation.segmentId();
-        if (operation instanceof LogOperation.PutAttribute put && put.attribute().key().equals(EventTimeIndex.STATE_KEY)) {
+        if (operation instanceof LogOperation.PutAttribute put
+                && put.attribute().key().equals(EventTimeIndex.STATE_KEY)) {
             put(segmentId, EventTimeState.decode(put.attribute()), commandSerial);
         } else if (operation instanceof LogOperation.DeleteAttributes deletion
                 && deletion.range().contains(EventTimeIndex.STATE_KEY)) {
@@ -78,7 +79,9 @@ final class EventTimeRows extends RowTable<Long, EventTimeState> {
             return state;
         }
         setValue(row, MAX_TIME, state.maxTimeMillis());
-        return state.endTimes().length == 1 && state.getLatestTimeMillis() == state.maxTimeMillis() ? null : state.endTimes();
+        return state.endTimes().length == 1 && state.getLatestTimeMillis() == state.maxTimeMillis()
+                ? null
+                : state.endTimes();
     }
 
     @Override

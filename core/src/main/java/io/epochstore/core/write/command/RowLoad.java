@@ -1,6 +1,5 @@
 package io.epochstore.core.write.command;
 
-import io.epochstore.core.state.segment.EventTimeState;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.epochstore.core.api.Attribute;
@@ -12,6 +11,7 @@ import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.AttributeRows;
 import io.epochstore.core.state.segment.CommittedState;
 import io.epochstore.core.state.segment.EventTimeIndex;
+import io.epochstore.core.state.segment.EventTimeState;
 import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.state.segment.WriterState;

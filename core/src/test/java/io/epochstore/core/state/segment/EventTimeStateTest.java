@@ -20,12 +20,14 @@ class EventTimeStateTest {
         NavigableSet<Long> entries = new TreeSet<>();
         EventTimeState state = EventTimeState.INITIAL;
         for (int clockMillis = 0; clockMillis < 20_000; clockMillis++) {
-            long timeMillis = Math.max(0, clockMillis - random.nextInt(random.nextInt(4) == 0 ? maxDelayMillis + 1 : 2));
+            long timeMillis =
+                    Math.max(0, clockMillis - random.nextInt(random.nextInt(4) == 0 ? maxDelayMillis + 1 : 2));
             List<AttributeRange> deletions = state.planDeletions(0, timeMillis);
             assertThat(deletions.size()).isLessThanOrEqualTo(8);
             for (AttributeRange range : deletions) {
                 assertThat(range.firstIndex()).isGreaterThan(timeMillis);
-                entries.subSet(range.firstIndex(), true, range.lastIndex(), true).clear();
+                entries.subSet(range.firstIndex(), true, range.lastIndex(), true)
+                        .clear();
             }
             assertThat(entries.higher(timeMillis)).isNull();
             entries.add(timeMillis);

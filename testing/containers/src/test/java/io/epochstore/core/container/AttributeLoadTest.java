@@ -70,27 +70,31 @@ class AttributeLoadTest {
 
     @Test
     void checkpointReadsNoAttributesForTimesThatAreSlightlyLate() {
-        runScenario(withBlockCache(1 << 20), /* seedCount= */ 1, cluster -> {
-            var traffic = new StoreTraffic(cluster);
-            Container container = cluster.openContainer("a");
-            List<Writer> writers = createSegments(cluster, container, 100);
-            // Each segment's index then has blocks of its own.
-            int sequence = 0;
-            while (sequence < 20) {
-                appendToAll(cluster, container, writers, ++sequence, createExpiringPut(sequence, LARGE_VALUE));
-            }
-            for (int round = 1; round <= 3; round++) {
-                appendToAll(cluster, container, writers, ++sequence, createEventTime(10_000L * round));
-                cluster.await(container.checkpointNow());
-                cluster.sleepMillis(60_000);
-                appendToAll(cluster, container, writers, ++sequence, createEventTime(10_000L * round - 1000));
-                traffic.resetCounts();
-                cluster.await(container.checkpointNow());
-            }
-            assertThat(traffic.countReads("/table/")).isLessThan(writers.size() / 4);
-            assertThat(cluster.await(container.findEventTimeRange(writers.getLast().segmentId(), 15_000, 20_001)))
-                    .isEqualTo(new OffsetRange(22, 24));
-        });
+        runScenario(
+                withBlockCache(1 << 20),
+                /* seedCount= */ 1,
+                cluster -> {
+                    var traffic = new StoreTraffic(cluster);
+                    Container container = cluster.openContainer("a");
+                    List<Writer> writers = createSegments(cluster, container, 100);
+                    // Each segment's index then has blocks of its own.
+                    int sequence = 0;
+                    while (sequence < 20) {
+                        appendToAll(cluster, container, writers, ++sequence, createExpiringPut(sequence, LARGE_VALUE));
+                    }
+                    for (int round = 1; round <= 3; round++) {
+                        appendToAll(cluster, container, writers, ++sequence, createEventTime(10_000L * round));
+                        cluster.await(container.checkpointNow());
+                        cluster.sleepMillis(60_000);
+                        appendToAll(cluster, container, writers, ++sequence, createEventTime(10_000L * round - 1000));
+                        traffic.resetCounts();
+                        cluster.await(container.checkpointNow());
+                    }
+                    assertThat(traffic.countReads("/table/")).isLessThan(writers.size() / 4);
+                    assertThat(cluster.await(container.findEventTimeRange(
+                                    writers.getLast().segmentId(), 15_000, 20_001)))
+                            .isEqualTo(new OffsetRange(22, 24));
+                });
     }
 
     @Test
