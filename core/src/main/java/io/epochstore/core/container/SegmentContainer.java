@@ -67,15 +67,13 @@ record SegmentContainer(
         ContainerLifecycle lifecycle, Duration gracePeriod, NameScope scope, String tenant, BooleanSupplier isCancelled)
         implements Container {
 
-    private static final BooleanSupplier NEVER_CANCELLED = () -> false;
-
     SegmentContainer(NodeResources node, int containerId, long loadBytesPerSecond) {
         this(
                 new ContainerLifecycle(node, containerId, loadBytesPerSecond),
                 node.config().gc().gracePeriod(),
                 NameScope.ALL,
                 "local",
-                NEVER_CANCELLED);
+                () -> false);
     }
 
     @Override

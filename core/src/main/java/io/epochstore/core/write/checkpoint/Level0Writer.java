@@ -1,6 +1,5 @@
 package io.epochstore.core.write.checkpoint;
 
-import com.google.common.primitives.Ints;
 import io.epochstore.core.format.layout.TableChunkDescriptor;
 import io.epochstore.core.format.layout.TableKey;
 import io.epochstore.core.format.metadata.MetadataBatch;
@@ -31,6 +30,9 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
     private static final int BATCH_DIVISOR_AFTER_PAGES = 3;
     private static final int UNRESERVED_DIVISOR = 32;
 
+    /** With its excess, a chunk stays within 2 MiB. The store's scheduler hedges such an upload, and paces a larger one behind merges. */
+    private static final int MAX_SORTED_CHUNK_BYTES = 3 << 19;
+
     private final EpochContext context;
     private final TableStore tableStore;
     private final TableWriteBudget budget;
@@ -40,7 +42,7 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
     private final List<TableChunkDescriptor> writtenChunks = new ArrayList<>();
     private MetadataBatch batch;
 
-    /** Also the size of a chunk of sorted rows. Each chunk costs the publication a round trip. */
+    /** Also bounds a chunk of sorted rows. Each chunk costs the publication a round trip. */
     private long maxBatchBytes;
 
     private @Nullable Runnable releaseReservation;
@@ -93,7 +95,8 @@ final class Level0Writer implements ChangedRows.Output, AutoCloseable {
         bypassesBatch |= batchBytes > maxBatchBytes;
         if (!bypassesBatch) {
             batch.getChanges().put(row);
-        } else if (sortedRows != null && sortedRows.hasRoomFor(row, Ints.saturatedCast(maxBatchBytes))) {
+        } else if (sortedRows != null
+                && sortedRows.hasRoomFor(row, (int) Math.min(maxBatchBytes, MAX_SORTED_CHUNK_BYTES))) {
             sortedRows.addRow(row);
         } else {
             flushSortedRows();
