@@ -22,6 +22,8 @@ import io.epochstore.core.api.RetainedHeap;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.simulator.StoreFault;
+import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,17 +50,31 @@ class AttributeLoadTest {
                 withBlockCache(16 << 20),
                 /* seedCount= */ 1,
                 cluster -> {
-                    var traffic = new StoreTraffic(cluster);
                     Container container = cluster.openContainer("a");
                     List<Writer> writers = createSegments(cluster, container, 50_000);
                     cluster.store.setLatencyModel(_ -> ROUND_TRIP);
                     int roundCount = 4;
                     for (int round = 1; round <= roundCount; round++) {
-                        traffic.resetCounts();
-                        appendToAll(cluster, container, writers, round, createEventTime(1000L * round));
-                        if (round == 2) {
-                            assertThat(traffic.countReads("/table/")).isZero();
-                        }
+                        // The first round loads the states. A later append that needed a table block would wait for
+                        // this delay.
+                        cluster.injectFault(
+                                request -> request.operation() == StoreRequest.Operation.READ
+                                        && request.key().contains("/table/"),
+                                new StoreFault.Delay(round == 1 ? Duration.ZERO : ROUND_TRIP.multipliedBy(100)));
+                        int sequence = round;
+                        assertThat(countRoundTrips(
+                                        cluster,
+                                        () -> appendToAll(
+                                                cluster,
+                                                container,
+                                                writers,
+                                                sequence,
+                                                createEventTime(1000L * sequence))))
+                                .isLessThan(100);
+                        cluster.clearFaults();
+                        // A delayed read of a background job ends meanwhile.
+                        cluster.sleepMillis(
+                                round == 1 ? 0 : ROUND_TRIP.multipliedBy(100).toMillis());
                         assertThat(countRoundTrips(cluster, () -> cluster.await(container.checkpointNow())))
                                 .isLessThan(40);
                     }
