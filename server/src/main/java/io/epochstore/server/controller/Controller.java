@@ -93,7 +93,7 @@ final class Controller {
         Assignment.Builder next = view.assignment().toBuilder().setController(self);
         membership.updateMembers(next, cluster);
         var members = new LiveMembers(next, membership, capacities, cluster);
-        boolean coldStartPending = isColdStartPending(view, members, nowNanos);
+        boolean coldStartPending = isColdStartPending(cluster, next, members);
         boolean recoveryDue =
                 !coldStartPending && weightRecovery.pollInterval(HealthPolicy.RECOVERY_INTERVAL, nowNanos);
         if (!coldStartPending && !recoveryDue && isSettled(next, members, cluster)) {
@@ -234,7 +234,9 @@ final class Controller {
      * Returns whether members are still joining a cluster in which no container had a live owner. Placing now would
      * give every container to the first member and then move most of them.
      */
-    private boolean isColdStartPending(ClusterView view, LiveMembers members, long nowNanos) {
+    private boolean isColdStartPending(Observation cluster, Assignment.Builder next, LiveMembers members) {
+        ClusterView view = cluster.view();
+        long nowNanos = cluster.nowNanos();
         Set<Long> joined = new HashSet<>(members.getIncarnations());
         view.getLiveMembers().forEach(entry -> joined.remove(entry.getMember().getIncarnation()));
         if (!joined.isEmpty()) {
@@ -246,7 +248,7 @@ final class Controller {
         }
         boolean allJoined = !registrationQuietPeriod.isRunning(nowNanos)
                 && members.getIncarnations().containsAll(registrations.keySet());
-        if (allJoined || !joinQuietPeriod.isRunning(nowNanos)) {
+        if (allJoined || !joinQuietPeriod.isRunning(nowNanos) || haveCrashedNodesReturned(cluster, next)) {
             coldStartTimeout.clear();
         } else if (!coldStartTimeout.isStarted()
                 && view.assignment().getContainersList().stream()
@@ -254,6 +256,26 @@ final class Controller {
             coldStartTimeout.extendDeadline(SETTLING_PERIOD, nowNanos);
         }
         return coldStartTimeout.isRunning(nowNanos);
+    }
+
+    /**
+     * Returns whether the cluster has served without a graceful stop since, and {@code next} has a running process of every node that
+     * it has known. No further node is then expected.
+     */
+    private static boolean haveCrashedNodesReturned(Observation cluster, Assignment.Builder next) {
+        Assignment previous = cluster.view().assignment();
+        Set<String> missingNodeIds = new HashSet<>();
+        previous.getMembersList()
+                .forEach(entry -> missingNodeIds.add(entry.getMember().getNodeId()));
+        previous.getDepartedMembersList().forEach(member -> missingNodeIds.add(member.getNodeId()));
+        previous.getDrainedMembersList().forEach(member -> missingNodeIds.add(member.getNodeId()));
+        next.getMembersList().stream()
+                .filter(entry -> entry.getLive() && cluster.getHealth(entry).isAlive())
+                .forEach(entry -> missingNodeIds.remove(entry.getMember().getNodeId()));
+        return missingNodeIds.isEmpty()
+                && previous.getContainersList().stream()
+                        .anyMatch(entry -> entry.getHint().getEpoch() > 0
+                                && !entry.getHint().getSealed());
     }
 
     private void placeContainers(Assignment.Builder next, LiveMembers members, Observation cluster) {

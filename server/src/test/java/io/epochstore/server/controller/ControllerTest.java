@@ -9,6 +9,7 @@ import io.epochstore.protocol.v1.peer.HostedContainer;
 import io.epochstore.protocol.v1.peer.ProbeResult;
 import io.epochstore.protocol.v1.peer.StoreHealth;
 import io.epochstore.server.assignment.ClusterView;
+import io.epochstore.server.assignment.DepartedMembers;
 import io.epochstore.server.heartbeat.PeerHealth;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +41,24 @@ class ControllerTest extends ControllerFixture {
         runStep();
 
         assertThat(List.of(1L, 2L, 3L)).allMatch(member -> countContainers(member) == 4);
+    }
+
+    @Test
+    void coldStartAfterACrashEndsAsSoonAsTheLastKnownNodeIsLive() {
+        controller = new Controller(11);
+        registrations.clear();
+        List.of(1L, 2L, 3L).forEach(member -> failures.put(member, PeerHealth.Missing.REFUSED));
+        for (long member = 11; member <= 13; member++) {
+            assertThat(countContainers(11)).isZero();
+            registerMember(member, "node-" + (member - 10));
+            for (int step = 0; step < 3; step++) {
+                Assignment previous = assignment;
+                runStep();
+                assignment = DepartedMembers.recordDepartures(previous, assignment, /* nowMillis= */ 0);
+            }
+        }
+
+        assertThat(List.of(11L, 12L, 13L)).allMatch(member -> countContainers(member) == 4);
     }
 
     @Test
