@@ -143,7 +143,7 @@ final class ContainerRepair {
     private Optional<RepairReport> tryRebuild(RepairContext context) {
         if (context.isDryRun()) {
             HistoryBoundary.End end = HistoryBoundary.findEnd(context.getStore(), context.getEnvironment());
-            Survey survey = Survey.read(context, end.lastEpoch(), end.isImport());
+            Survey survey = Survey.read(context, end.lastEpoch(), end.isImport(), Duration.ZERO);
             var writer = new EpochWriter(context, survey.ancestry().getLatestEpoch() + 1, options.tables());
             RepairReport report =
                     Rebuild.writeTables(context, options, survey, writer).report();
@@ -153,7 +153,7 @@ final class ContainerRepair {
         }
         NewHistory history = NewHistory.begin(context.getStore(), context.getEnvironment(), AUTHOR, 0);
         context.clearAbsences();
-        Survey survey = Survey.read(context, history.getEndedEpoch(), history.isImport());
+        Survey survey = Survey.read(context, history.getEndedEpoch(), history.isImport(), history.getStoreClockWait());
         Rebuild.Result result = Rebuild.writeTables(
                 context, options, survey, new EpochWriter(context, history.getFirstEpoch(), options.tables()));
         if (!context.verifyAbsences()) {

@@ -11,6 +11,7 @@ import io.epochstore.core.recovery.CollectedJournal;
 import io.epochstore.core.recovery.EpochRecord;
 import io.epochstore.core.recovery.LossProof;
 import io.epochstore.core.state.segment.CommitTimeBound;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,19 +36,22 @@ record Survey(
      * Seals the epochs that may have an owner, and reads their journals and logs. Blocks.
      *
      * @param endedEpoch the last epoch that a takeover would find; a foreign copy may have objects of later ones
+     * @param storeClockWait the part of the wait after its fence that does not count towards {@code fencedByMillis}. Only an owner with
+     *     stopped clocks commits in it, and {@link CommitTimeBound#MAX_ERROR_MILLIS} covers that delay
      */
-    static Survey read(RepairContext context, long endedEpoch, boolean isImport) {
+    static Survey read(RepairContext context, long endedEpoch, boolean isImport, Duration storeClockWait) {
         int containerId = context.getContainerId();
         return context.runWithListings(
                 List.of(
                         RepairContext.getParentPrefix(new EpochKey(containerId, 0).format()),
                         ChunkKey.formatContainerPrefix(containerId),
                         HistoryRecords.formatPrefix(containerId)),
-                () -> readObjects(context, endedEpoch, isImport));
+                () -> readObjects(context, endedEpoch, isImport, storeClockWait));
     }
 
-    private static Survey readObjects(RepairContext context, long endedEpoch, boolean isImport) {
-        long startMillis = readTimeMillis(context);
+    private static Survey readObjects(
+            RepairContext context, long endedEpoch, boolean isImport, Duration storeClockWait) {
+        long startMillis = readTimeMillis(context) - storeClockWait.toMillis();
         Map<Long, EpochRecord> records = Ancestry.readRecords(context);
         Predicate<ChunkKey> hasTerminalRecord = key -> Optional.ofNullable(records.get(key.epoch()))
                 .filter(EpochRecord::isTerminal)

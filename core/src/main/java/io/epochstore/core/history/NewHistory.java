@@ -35,6 +35,7 @@ import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.runtime.Environment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -115,6 +116,11 @@ public final class NewHistory {
     /** Returns the epoch in which the caller may write table and segment chunks, without intents. It never has an owner. */
     public long getFirstEpoch() {
         return boundary.getFirstEpoch();
+    }
+
+    /** See {@link HistoryBoundary#getStoreClockWait}. */
+    public Duration getStoreClockWait() {
+        return boundary.getStoreClockWait();
     }
 
     /** Returns the last epoch that has a state, or 0. */

@@ -42,6 +42,7 @@ public final class HistoryBoundary {
     private final Environment environment;
     private final String author;
     private final HistoryRecords.Start start;
+    private Duration storeClockWait = Duration.ZERO;
 
     private HistoryBoundary(ContainerStore store, Environment environment, String author, HistoryRecords.Start start) {
         this.store = store;
@@ -189,6 +190,11 @@ public final class HistoryBoundary {
         return start.firstEpoch();
     }
 
+    /** Returns {@link Fences#STORE_CLOCK_WAIT} if the ended epoch had leases, and otherwise zero. */
+    public Duration getStoreClockWait() {
+        return storeClockWait;
+    }
+
     /** Returns whether this or an unfinished earlier attempt imports a copy. */
     public boolean isImport() {
         return start.renewsAllIds();
@@ -266,7 +272,8 @@ public final class HistoryBoundary {
         Duration leaseDuration = claim.map(EpochRecord::leaseDuration).orElse(FenceLease.MAX_DURATION);
         if (leaseDuration.isPositive()) {
             // No revocation stops the owner.
-            environment.scheduler().sleep(Fences.computeLeaseWait(leaseDuration).plus(Fences.STORE_CLOCK_WAIT));
+            storeClockWait = Fences.STORE_CLOCK_WAIT;
+            environment.scheduler().sleep(Fences.computeLeaseWait(leaseDuration).plus(storeClockWait));
         }
     }
 

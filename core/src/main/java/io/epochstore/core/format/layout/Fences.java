@@ -18,10 +18,10 @@ import java.util.function.LongSupplier;
 /** Creates the {@linkplain FenceKey fences} of one contender, and reads them for an owner. Thread-safe; methods block unless they return a future. */
 public final class Fences {
     /**
-     * How much later a lease ends if only the bucket's time shows its age: the owner's tolerance, the rounding of the time in the response to
-     * its PUT, and half a second for the differences between the bucket's servers.
+     * How much later a lease ends if only the bucket's time shows its age: the rounding of the time in the response to a PUT, and half a
+     * second for the differences between the bucket's servers.
      */
-    public static final Duration STORE_CLOCK_WAIT = Duration.ofMillis(2 * ObjectStore.TIME_RESOLUTION_MILLIS + 500);
+    public static final Duration STORE_CLOCK_WAIT = Duration.ofMillis(ObjectStore.TIME_RESOLUTION_MILLIS + 500);
 
     /** By fence, the time from which the owner has no lease in its bucket. */
     private final Map<FenceKey, Long> leaseExpiryNanos = new ConcurrentHashMap<>();

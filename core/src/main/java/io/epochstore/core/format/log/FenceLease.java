@@ -125,13 +125,12 @@ public final class FenceLease {
         return probe != null && isValid(probe, durationNanos) && !isExpiredInStore(probe) ? probe : null;
     }
 
-    /** An estimate can rise by the resolution of the store's time without any pause of this node. */
+    /** The estimate is a lower bound that the PUT's response has raised. A rise without any pause costs one probe. */
     private boolean isExpiredInStore(Probe probe) {
         OptionalLong nowMillis = bucket.estimateTimeMillis();
         return nowMillis.isPresent()
                 && (probe.startStoreMillis().isEmpty()
-                        || nowMillis.getAsLong() - probe.startStoreMillis().getAsLong()
-                                >= durationNanos / 1_000_000 + ObjectStore.TIME_RESOLUTION_MILLIS);
+                        || nowMillis.getAsLong() - probe.startStoreMillis().getAsLong() >= durationNanos / 1_000_000);
     }
 
     /** Starts a probe. Without a clock or a witness, it covers the PUTs that have succeeded before this call. */

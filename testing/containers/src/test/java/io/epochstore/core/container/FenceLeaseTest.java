@@ -141,7 +141,7 @@ class FenceLeaseTest {
             cluster.interruptRepair(buckets);
 
             assertThat(times).hasSize(2);
-            assertThat(times.getLast().minus(times.getFirst())).isGreaterThan(Duration.ofMillis(3000));
+            assertThat(times.getLast().minus(times.getFirst())).isGreaterThan(Duration.ofMillis(2050));
         });
     }
 
