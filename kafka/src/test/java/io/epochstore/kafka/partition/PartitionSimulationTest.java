@@ -104,11 +104,11 @@ class PartitionSimulationTest {
                 assertThat(run.scheduler
                                 .await(run.sendBatch(partition, producerIds[index], 0))
                                 .baseOffset())
-                        .isEqualTo(2 * index);
+                        .isEqualTo(2L * index);
             }
 
             assertThat(run.scheduler.await(partition.readState()).tail().endOffset())
-                    .isEqualTo(2 * producerIds.length);
+                    .isEqualTo(2L * producerIds.length);
             assertThat(queryCount.get()).isLessThan(50);
         });
     }
@@ -131,8 +131,11 @@ class PartitionSimulationTest {
             });
             var partition = new Partition(
                     delaying, Run.SEGMENT_NAME, new ListedPartition(), environment, run.producerCache, run.loads);
-            for (long producerId = 2; producerId < 20; producerId++) {
+            for (long producerId = 2; producerId < 4; producerId++) {
                 run.scheduler.await(run.sendBatch(partition, producerId, 0));
+            }
+            for (int count = 0; count < 40; count++) {
+                run.producerCache.putTable(run.producerCache.createKey(), new ProducerTable());
             }
             long offset = run.scheduler.await(run.sendBatch(partition, 1, 1)).baseOffset();
 
@@ -455,7 +458,7 @@ class PartitionSimulationTest {
                     scheduler,
                     Deadline.after(1, TimeUnit.DAYS));
             Partition.State state = scheduler.await(partition.readState());
-            assertThat(reader.findEndOffset()).isEqualTo(2 * producerCount * batchCount);
+            assertThat(reader.findEndOffset()).isEqualTo(2L * producerCount * batchCount);
             assertThat(acknowledgedBatches).hasSize(producerCount * batchCount);
             acknowledgedBatches.forEach((offset, expectedBatch) -> {
                 ByteBuf bytes = reader.readBatches(state, offset + 1, 0, /* mayExceedLimit= */ true)
