@@ -4,7 +4,7 @@
 
 ## Options
 
-Only the chosen ones were built.
+The rejected ones were not built.
 
 | Question | Option | Outcome |
 |---|---|---|
@@ -15,6 +15,8 @@ Only the chosen ones were built.
 | | The second of the first append under an id | **Chosen.** The origins already store it, so existing records have epochs too. A fetch writes them into the batches |
 | Where does `Metadata` read it? | From each partition | Rejected. A listing would wait for every container |
 | | From the topic's version of settings, which a leader raises when it fences a client | **Chosen.** It needs no new field and no order between two containers, and repairs itself after the catalog is restored |
+| Before the first append | An epoch from the time at which the leader loads the partition | Replaced. Each move or eviction of an idle partition made all consumers of its topic validate again |
+| | The same, but only for a fetch beyond the end | **Chosen** |
 | An epoch of a discarded history | Return to the start of the previous known one | Rejected. A second restore of one backup would repeat the whole partition, or reset its consumers beyond retention |
 | | Its end, as Kafka does | **Chosen.** It skips records if the second restore uses a later backup |
 

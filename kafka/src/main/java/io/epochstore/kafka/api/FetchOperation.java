@@ -288,6 +288,9 @@ final class FetchOperation {
             if (offset >= tail.endOffset()) {
                 item.partition.checkEndIsProved(state);
             }
+            if (offset > tail.endOffset()) {
+                item.partition.checkLeaderEpochBeyondEnd(state, item.query.currentLeaderEpoch());
+            }
             if (offset < 0 || offset > tail.endOffset()) {
                 throw new OffsetOutOfRangeException(
                         "offset " + offset + " is outside the range 0 to " + tail.endOffset());

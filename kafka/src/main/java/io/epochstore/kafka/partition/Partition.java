@@ -207,16 +207,32 @@ public final class Partition {
      * records that it has not read, so it must get a later epoch from {@code Metadata}, and then validate the position.
      */
     public PartitionEpochs checkLeaderEpoch(State current, int clientEpoch) {
-        PartitionEpochs epochs;
-        synchronized (this) {
-            epochs = PartitionEpochs.ofState(current, loadMillis);
+        PartitionEpochs epochs = PartitionEpochs.ofOrigins(current.origins());
+        checkMinEpoch(clientEpoch, epochs.getCurrentEpoch());
+        return epochs;
+    }
+
+    /**
+     * Like {@link #checkLeaderEpoch}, for a client whose position is beyond the end. Before the first append after a restore or a repair, it
+     * would otherwise reset its position, and could skip the records that precede that reset.
+     */
+    public void checkLeaderEpochBeyondEnd(State current, int clientEpoch) {
+        if (current.findOrigin().isEmpty() && !current.origins().origins().isEmpty()) {
+            long timeMillis;
+            synchronized (this) {
+                timeMillis = loadMillis;
+            }
+            int lastEpoch = PartitionEpochs.ofOrigins(current.origins()).getCurrentEpoch();
+            checkMinEpoch(clientEpoch, LeaderEpochs.computeNextEpoch(lastEpoch, timeMillis));
         }
-        if (clientEpoch > LeaderEpochs.NONE && clientEpoch < epochs.getCurrentEpoch()) {
-            listing.raiseLeaderEpoch(epochs.getCurrentEpoch());
+    }
+
+    private void checkMinEpoch(int clientEpoch, int minEpoch) {
+        if (clientEpoch > LeaderEpochs.NONE && clientEpoch < minEpoch) {
+            listing.raiseLeaderEpoch(minEpoch);
             throw new FencedLeaderEpochException("segment %s was restored or repaired after the leader epoch %d"
                     .formatted(segmentName, clientEpoch));
         }
-        return epochs;
     }
 
     /** Returns a recent durable state. The future is incomplete only while no state is known, and the waiters then run after it. */

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The {@link LeaderEpochs} of a partition's records. Each id of its segment after the first starts one.
+ * The {@link LeaderEpochs} of a partition's records. The first append under each id of its segment but the first starts one.
  *
  * @param starts oldest first
  */
@@ -19,13 +19,8 @@ public record PartitionEpochs(List<Start> starts) {
     /** An epoch, and the offset after its last record. */
     public record End(int epoch, long endOffset) {}
 
-    /** An id without an append has no origin, so its epoch starts at the end, and at the time {@code loadMillis} of its first load. */
-    static PartitionEpochs ofState(Partition.State state, long loadMillis) {
-        List<PartitionOrigin> origins =
-                new ArrayList<>(state.origins().origins().reversed());
-        if (state.findOrigin().isEmpty() && state.endProved()) {
-            origins.add(new PartitionOrigin(state.segmentId(), state.tail().endOffset(), loadMillis));
-        }
+    static PartitionEpochs ofOrigins(PartitionOrigins partitionOrigins) {
+        List<PartitionOrigin> origins = partitionOrigins.origins().reversed();
         if (origins.size() <= 1) {
             return INITIAL;
         }

@@ -13,15 +13,15 @@ class PartitionEpochsTest {
 
     @Test
     void partitionWithOneIdHasOnlyTheInitialEpoch() {
-        assertThat(computeEpochs(7, 10, true, FIRST).findEnd(0, 10)).isEqualTo(new End(0, 10));
-        assertThat(computeEpochs(7, 0, true).getCurrentEpoch()).isZero();
+        assertThat(computeEpochs(FIRST).findEnd(0, 10)).isEqualTo(new End(0, 10));
+        assertThat(computeEpochs().getCurrentEpoch()).isZero();
     }
 
     /** The clock of the third id's first append is far behind. */
     @Test
     void eachLaterIdEndsTheEpochOfItsPredecessor() {
-        PartitionEpochs epochs = computeEpochs(
-                9, 30, true, new PartitionOrigin(9, 20, 0), new PartitionOrigin(8, 5, MILLIS + 60_000), FIRST);
+        PartitionEpochs epochs =
+                computeEpochs(new PartitionOrigin(9, 20, 0), new PartitionOrigin(8, 5, MILLIS + 60_000), FIRST);
         int second = epochs.findEpoch(5);
 
         assertThat(epochs.findEpoch(4)).isZero();
@@ -33,19 +33,7 @@ class PartitionEpochsTest {
         assertThat(epochs.findEnd(second, 30)).isEqualTo(new End(second, 20));
     }
 
-    @Test
-    void idWithoutAnAppendStartsAnEpochOnceItsEndIsProved() {
-        PartitionEpochs epochs = computeEpochs(8, 5, true, FIRST);
-
-        assertThat(epochs.getCurrentEpoch()).isPositive();
-        assertThat(epochs.findEnd(0, 5)).isEqualTo(new End(0, 5));
-        assertThat(computeEpochs(8, 5, false, FIRST).getCurrentEpoch()).isZero();
-    }
-
-    private static PartitionEpochs computeEpochs(
-            long segmentId, long endOffset, boolean endProved, PartitionOrigin... origins) {
-        var tail = new PartitionTail(endOffset, 100 * endOffset, 0, 0, TimeIndex.createEmpty(0));
-        return PartitionEpochs.ofState(
-                new Partition.State(segmentId, 0, tail, new PartitionOrigins(List.of(origins)), endProved), MILLIS);
+    private static PartitionEpochs computeEpochs(PartitionOrigin... origins) {
+        return PartitionEpochs.ofOrigins(new PartitionOrigins(List.of(origins)));
     }
 }
