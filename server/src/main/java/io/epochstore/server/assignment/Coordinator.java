@@ -128,6 +128,11 @@ public final class Coordinator implements AutoCloseable {
         return responses.isSilent(isConnected());
     }
 
+    /** Returns whether a recent request has succeeded only after most of a second. */
+    public boolean isSlow() {
+        return responses.isSlow();
+    }
+
     /** Calls {@code listener}, which must not block, with each later view in order. */
     public void addListener(Consumer<ClusterView> listener) {
         listeners.add(listener);

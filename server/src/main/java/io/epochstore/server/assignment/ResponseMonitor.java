@@ -47,8 +47,11 @@ final class ResponseMonitor {
     }
 
     synchronized boolean isSilent(boolean connected) {
-        boolean slow = connected && tickCount - slowResponseTick < SLOW_PERIOD_TICKS;
-        return tickCount - responseTick >= (slow ? SLOW_SILENCE_TICKS : SILENCE_TICKS);
+        return tickCount - responseTick >= (connected && isSlow() ? SLOW_SILENCE_TICKS : SILENCE_TICKS);
+    }
+
+    synchronized boolean isSlow() {
+        return tickCount - slowResponseTick < SLOW_PERIOD_TICKS;
     }
 
     private synchronized void recordSuccess(long startTick) {

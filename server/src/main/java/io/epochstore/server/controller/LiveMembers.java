@@ -206,7 +206,8 @@ final class LiveMembers {
         // The appends that waited for a failover from the stalled member are no sign of a shared fault.
         return isFaultLocal(
                 member,
-                this::isFailedOrWaiting,
+                // A member whose append memory is full alternates between fast commits and none.
+                other -> isFailedOrWaiting(other) || capacities.hasQueue(cluster.getHealth(other)),
                 other -> cluster.getHealth(other).isSlowOnlyFromCatchUp());
     }
 
@@ -299,7 +300,7 @@ final class LiveMembers {
     private int computeScorePercent(long member) {
         PeerHealth health = cluster.getHealth(member);
         return health.isAlive() || !isDraining(member)
-                ? probes.computeScorePercent(health, capacities.getProbeLimitMillis(health))
+                ? probes.computeScorePercent(health, capacities.getProbeLimitMillis(getEntry(member), health))
                 : MemberHealth.FULL_PERCENT;
     }
 

@@ -46,6 +46,12 @@ public final class CapacityEstimator {
     private static final double OVERLOAD_DELAY_RATIO = 1.4;
     private static final double SPARE_DELAY_RATIO = 1.2;
 
+    /** The queues of equal members differ by up to this factor, since they depend on small differences of their loads. */
+    private static final double SHARED_QUEUE_RATIO = 4;
+
+    /** The time constant with which a queue of most members is forgotten. The last of them need that long to finish their backlogs. */
+    private static final double SHARED_QUEUE_DECAY_SECONDS = 60;
+
     // Multiples of the highest load that a member carries with spare capacity. The second leaves room for the cost of
     // moves.
     private static final double MAX_THROUGHPUT_RATIO = 1.1;
@@ -86,6 +92,9 @@ public final class CapacityEstimator {
     /** The higher of the medians of the peak and the mean delay. A shared fault raises the first at once, and the second outlasts it. */
     private double medianDelayMillis;
 
+    /** The highest recent median of the mean delays. */
+    private double sharedQueueDelayMillis;
+
     /** The lowest recent median, which is that of the store without queues. It rises by 1 ms a second. */
     private double storeDelayMillis;
 
@@ -107,6 +116,10 @@ public final class CapacityEstimator {
                 Math.max(medianMeanDelayMillis, (double) computeMedian(active, CommitSummary::getPeakDelayMillis));
         double elapsedSeconds = (double) (nowNanos - updateNanos.orElse(nowNanos)) / 1e9;
         storeDelayMillis = Math.min(medianMeanDelayMillis, storeDelayMillis + elapsedSeconds);
+        sharedQueueDelayMillis = Math.max(
+                medianMeanDelayMillis,
+                Math.min(BACKLOG_DELAY_MILLIS, sharedQueueDelayMillis)
+                        * Math.exp(-elapsedSeconds / SHARED_QUEUE_DECAY_SECONDS));
         fullCapacity *= Math.exp(-elapsedSeconds / FULL_CAPACITY_DECAY_SECONDS);
         updateNanos = OptionalLong.of(nowNanos);
         OptionalLong maxSpareLoad = healths.stream()
@@ -122,11 +135,15 @@ public final class CapacityEstimator {
     /** A member whose recent delays are all below their mean is recovering, which a move would only delay. */
     private boolean isOverloaded(PeerHealth member, long maxSpareLoad) {
         CommitSummary summary = getSummary(member);
-        double maxDelayMillis =
-                Doubles.max(DELAY_TOLERANCE_MILLIS, OVERLOAD_DELAY_RATIO * medianMeanDelayMillis, medianDelayMillis);
+        double maxDelayMillis = Doubles.max(
+                DELAY_TOLERANCE_MILLIS,
+                OVERLOAD_DELAY_RATIO * medianMeanDelayMillis,
+                QUEUE_DELAY_MILLIS + SHARED_QUEUE_RATIO * (sharedQueueDelayMillis - QUEUE_DELAY_MILLIS),
+                medianDelayMillis);
         double maxThroughput = (summary.getCatchingUp() ? MAX_CATCH_UP_THROUGHPUT_RATIO : MAX_THROUGHPUT_RATIO)
                 * (double) maxSpareLoad;
         return carriesLoad(member)
+                && summary.getThroughputBytesPerSecond() > 0
                 && (double) summary.getMeanDelayMillis() > maxDelayMillis
                 && summary.getPeakDelayMillis() >= summary.getMeanDelayMillis()
                 && (double) summary.getThroughputBytesPerSecond() < maxThroughput;
@@ -151,12 +168,13 @@ public final class CapacityEstimator {
     /** Returns whether {@code member} has no queue, and has recently committed about as quickly as the median member. */
     public boolean hasSpareCapacity(PeerHealth member) {
         return !hasQueue(member)
+                && !(carriesLoad(member) && member.isWaitingForStore())
                 && (double) getSummary(member).getMeanDelayMillis()
                         <= Math.max(DELAY_TOLERANCE_MILLIS, SPARE_DELAY_RATIO * medianMeanDelayMillis);
     }
 
-    /** During a catch-up, the earlier moves must have delayed no recent commit. */
-    private boolean hasQueue(PeerHealth member) {
+    /** Returns whether {@code member} has a queue now, or has just had a backlog. During a catch-up, any recent commit counts. */
+    public boolean hasQueue(PeerHealth member) {
         CommitSummary summary = getSummary(member);
         long delayMillis = Math.max(
                 summary.getMeanDelayMillis() / BACKLOG_DELAY_RATIO,
@@ -166,17 +184,17 @@ public final class CapacityEstimator {
     }
 
     private static boolean carriesLoad(PeerHealth member) {
-        return getSummary(member).getThroughputBytesPerSecond() > 0
-                && member.getLoadBytesPerSecond() >= MIN_LOAD_BYTES_PER_SECOND;
+        return member.getLoadBytesPerSecond() >= MIN_LOAD_BYTES_PER_SECOND;
     }
 
     /**
      * Returns how long the transfer probes of {@code member} may take in any case. Behind its own queue they have no limit: an
      * exclusion would move all its containers at once, which can overload the next members.
      */
-    public double getProbeLimitMillis(PeerHealth member) {
+    public double getProbeLimitMillis(MemberEntry.Builder entry, PeerHealth member) {
         CommitSummary summary = getSummary(member);
-        return carriesLoad(member)
+        // A member that has been relieved still uploads what its containers left behind.
+        return (carriesLoad(member) || entry.getLoadLimitBytesPerSecond() > 0)
                         && Math.max(summary.getPeakDelayMillis(), summary.getMeanDelayMillis())
                                 > ProbeComparison.TRANSFER_TOLERANCE.toMillis()
                 ? Double.POSITIVE_INFINITY
@@ -232,7 +250,7 @@ public final class CapacityEstimator {
     }
 
     private long decreaseLimit(long limit, PeerHealth health) {
-        if (health.getLoadBytesPerSecond() < MIN_LOAD_BYTES_PER_SECOND) {
+        if (!carriesLoad(health)) {
             return limit;
         }
         double minLimit = (hasBacklog(health) ? WEIGHT_STEP : MIN_WEIGHT_WITHOUT_BACKLOG) * fullCapacity;

@@ -42,6 +42,9 @@ public final class ContainerHost implements AutoCloseable {
     private static final int MAX_TAKEOVER_REPORTS = 4096;
     private static final Duration OWNERSHIP_CHECK_INTERVAL = Duration.ofSeconds(5);
 
+    /** A takeover waits for several writes of ZooKeeper. If those are slow, another node would only repeat them. */
+    private static final int SLOW_ZOOKEEPER_TIMEOUT_FACTOR = 3;
+
     private final HostContext context;
     private final int containerCount;
 
@@ -129,6 +132,8 @@ public final class ContainerHost implements AutoCloseable {
         containerFactory.recordWallClock();
         cpuMeter.sampleCpuTime();
         checkOwnershipIfStale(interval);
+        Duration openingInterval =
+                context.coordinator().isSlow() ? interval.dividedBy(SLOW_ZOOKEEPER_TIMEOUT_FACTOR) : interval;
         boolean anyOpened = false;
         List<CommitMeter.Sample> samples = new ArrayList<>();
         for (HostedEntry entry : hosted.values()) {
@@ -146,7 +151,7 @@ public final class ContainerHost implements AutoCloseable {
                                 status.get(), entry.progress().getWaitMillis()))
                         .ifPresent(samples::add);
             } else {
-                entry.progress().recordNotServing(supervisor.mustServe(), interval);
+                entry.progress().recordNotServing(supervisor.mustServe(), openingInterval);
             }
         }
         commitMeter.recordTick(samples, schedulingDelay, context.clock().nanoTime());

@@ -84,9 +84,23 @@ class FailoverScenarioTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 2})
     void crashWithSlowZooKeeperWritesCausesOneFailover(long seed) {
-        History history = ClusterSimulation.runScript(seed, 3, run -> {
+        assertThat(runCrashWithSlowZooKeeper(seed, Duration.ofMillis(2_500)).getEvents(Failover.class))
+                .hasSize(1);
+    }
+
+    /** An idle member learns only from its first write that ZooKeeper is slow, so it may lose one container. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void takeoverThatWaitsForSlowZooKeeperWritesIsNoStall(long seed) {
+        assertThat(runCrashWithSlowZooKeeper(seed, Duration.ofMillis(3_500)).getEvents(Failover.class))
+                .hasSizeLessThanOrEqualTo(2);
+    }
+
+    /** Asserts that the assignment is final 20 s after the crash. */
+    private static History runCrashWithSlowZooKeeper(long seed, Duration syncDelay) {
+        return ClusterSimulation.runScript(seed, 3, run -> {
             SimulatedCluster cluster = run.getCluster();
-            cluster.getZooKeeper().setSyncDelay(Duration.ofMillis(2_500));
+            cluster.getZooKeeper().setSyncDelay(syncDelay);
             run.getScheduler().sleep(Duration.ofSeconds(10));
             Cancellable crash = run.crashNode(run.getFirstSegmentOwner());
             run.getScheduler().sleep(Duration.ofSeconds(20));
@@ -99,8 +113,6 @@ class FailoverScenarioTest {
             cluster.getZooKeeper().setSyncDelay(Duration.ZERO);
             crash.cancel();
         });
-
-        assertThat(history.getEvents(Failover.class)).hasSize(1);
     }
 
     @ParameterizedTest
