@@ -21,6 +21,9 @@ final class LinkMonitor {
     /** Copies pay for themselves if one in this many wins, as on a faulty store. Behind a queue, few do. */
     private static final int WINNING_COPY_MULTIPLE = 3;
 
+    /** A log PUT that so many later ones have overtaken is not behind a queue, and delays all their commits. */
+    private static final int MIN_OVERTAKEN_COUNT = 8;
+
     private long copyBalanceBytes = MAX_COPY_BALANCE_BYTES;
     private OptionalLong queueNanos = OptionalLong.empty();
 
@@ -38,7 +41,9 @@ final class LinkMonitor {
 
     /** Returns whether the link has room for a copy of {@code request}. The balance may become negative. */
     synchronized boolean admitsCopy(Request<?> request, long nowNanos) {
-        return copyBalanceBytes > 0 || !isCharged(request, nowNanos);
+        return copyBalanceBytes > 0
+                || !isCharged(request, nowNanos)
+                || (request.inFlightCount == 1 && request.overtakenCount >= MIN_OVERTAKEN_COUNT);
     }
 
     synchronized void chargeCopy(Request<?> request, long nowNanos) {

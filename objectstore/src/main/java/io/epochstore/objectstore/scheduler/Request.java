@@ -74,6 +74,9 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
 
     long backoffStartNanos;
 
+    /** The later log PUTs of the session that have been answered while this one waits. */
+    int overtakenCount;
+
     /** The bytes of a cancelled log PUT that its attempts in flight still retain, or 0. */
     long abandonedBytes;
 
@@ -117,6 +120,18 @@ abstract sealed class Request<T> extends CompletableFuture<T> {
 
     final boolean isLogPut() {
         return this instanceof Create && isForAppend();
+    }
+
+    /** Counts the first answer to this log PUT for each earlier one that is unanswered. */
+    final void recordOvertaking() {
+        if (state != State.FINISHED) {
+            for (Request<?> other : session.requests) {
+                if (other.sequence >= sequence) {
+                    break;
+                }
+                other.overtakenCount += other.isLogPut() ? 1 : 0;
+            }
+        }
     }
 
     /** See {@link StoreSession#hasStalledRequest}. */
