@@ -7,6 +7,8 @@ telemetry, at most 3% more CPU time on incompressible data, no further round tri
 
 **The CPU target on telemetry is missed by half.** No design meets it on the node, and the one that could meet it in the client costs more dollars. A replay of 700 MB/s is unverified. The other targets are met.
 
+The default level has [since changed](compression-level.md).
+
 ## Measurements of the library
 
 The data is 291,067 J1939 CAN frames of CSS Electronics (MIT licence), as length-delimited Protobuf (6.9 MB) and as JSON lines (20.7 MB). *Plain* is the file in order, like one vehicle's segment.

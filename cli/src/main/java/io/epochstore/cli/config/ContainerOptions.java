@@ -71,8 +71,9 @@ public final class ContainerOptions {
                     "A fixed period for a container's log chunks, which trades latency for PUT requests; by default, it adapts to the load and the store.")
     private @Nullable Duration commitInterval;
 
-    // Level 9 stores 6% to 11% fewer bytes of telemetry than the default. It is off because it needs 7 to 10 times
-    // the CPU time. Set it for data that is kept for a year or more. See journal/decisions/compression.md.
+    // Levels 2 and 9 store about 3% and 8% fewer bytes of binary telemetry than the default. They are off because they
+    // need 1.3 and 8 times the CPU time. Set 2 for such data that is kept for weeks, and 9 for any that is kept for a
+    // year or more. See journal/decisions/compression-level.md.
     @Option(
             names = "--compression-level",
             paramLabel = "LEVEL",

@@ -9,13 +9,13 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Compresses with the zstd library at {@code level}. Thread-safe. */
 public record ZstdCompressor(int level) implements BlockCompressor {
-    /** Within 5% of the ratio of level 2, for three quarters of its CPU time (journal/decisions/compression.md). */
+    /** Within 5% of the ratio of level 2, for four fifths of its CPU time (journal/decisions/compression-level.md). */
     public static final int DEFAULT_LEVEL = 1;
 
     /** Higher levels compress under 30 MB a second on a core, which is less than a node ingests. */
     public static final int MAX_LEVEL = 9;
 
-    // At level 1, the library would choose 6 and 14 for a block. Its short matches cost records both time and space.
+    // At level 1, the library would choose 6 and 14 for a block, which is slower and compresses records less.
     private static final int FAST_MIN_MATCH_BYTES = 7;
     private static final int FAST_HASH_LOG = 15;
 

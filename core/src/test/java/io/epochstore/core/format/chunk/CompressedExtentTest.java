@@ -4,6 +4,7 @@ import static io.epochstore.core.format.chunk.ZstdEncoding.MAX_BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.Zstd;
 import com.google.common.primitives.Bytes;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.layout.PackKey;
@@ -67,6 +68,17 @@ class CompressedExtentTest {
                 assertThat(fixture.simulation.getElapsedTime().minus(startTime)).isLessThan(Duration.ofMillis(150));
             }
         });
+    }
+
+    @Example
+    void parametersOfOneLevelDoNotRemainInASharedContext() {
+        // Four symbols give matches of every short length.
+        byte[] block =
+                Bytes.toArray(new Random(1).ints(MAX_BLOCK_BYTES, 0, 4).boxed().toList());
+        byte[] defaultFrame = compressBytes(ZSTD, block);
+
+        assertThat(compressBytes(new ZstdCompressor(2), block)).isEqualTo(Zstd.compress(block, 2));
+        assertThat(compressBytes(ZSTD, block)).isEqualTo(defaultFrame);
     }
 
     @Example
@@ -198,8 +210,13 @@ class CompressedExtentTest {
     }
 
     private static byte[] compressZeros(int length) {
+        return compressBytes(ZSTD, new byte[length]);
+    }
+
+    private static byte[] compressBytes(BlockCompressor compressor, byte[] block) {
         ByteBuffer frame = ByteBuffer.allocateDirect(MAX_BLOCK_BYTES);
-        ZSTD.compressBlock(ByteBuffer.allocateDirect(length), frame);
+        compressor.compressBlock(
+                ByteBuffer.allocateDirect(block.length).put(block).flip(), frame);
         byte[] bytes = new byte[frame.flip().remaining()];
         frame.get(bytes);
         return bytes;
