@@ -38,6 +38,14 @@ In profiles of half a slice, the two passes fell from 3.2% of the load's samples
 
 The runs show 3%, and the profiles explain only 1%. Two builds also differ by their training runs, so the smaller figure is the safer one.
 
+## What other changes took back
+
+A third variant in those runs had all changes up to the derived checksums, including the first pacing of uploads. It stored 176, 180, 190, 185, 186 and 189 MB per CPU-second, or 3.5% less than the second row.
+Its `ackP99Ms` was 350, 356, 358, 382, 396 and 343, so **it exceeded the limit of 350 in four runs**. With compressible payloads, it stored 91 to 99 at a p99 of 340 to 410.
+
+The cause of the p99 was not isolated, and two runs on a busy machine did not show a difference. In their profiles, the later windows of large uploads had 6% and 7% of the load's samples with pacing, against 4% without.
+Settling took 11 s instead of 4 to 5.
+
 ## The compiler, a third time
 
 In the load, compilers had 13% of the samples, code of C1 8%, and the interpreter with its adapters 6%. So warm-up looked like the largest removable part, and the JVM's policy gave three reasons:
