@@ -1,6 +1,7 @@
 package io.epochstore.core.write.checkpoint;
 
 import io.epochstore.core.api.MemoryBudget;
+import io.epochstore.objectstore.scheduler.RequestClass;
 import io.epochstore.runtime.Scheduler;
 import java.util.function.Supplier;
 
@@ -39,11 +40,12 @@ public final class TableWriteBudget {
         return () -> publications.release(publicationBytes);
     }
 
-    /** Returns the result of {@code merge}, which needs {@code heapBytes}. */
+    /** Returns the result of {@code merge}, which needs {@code heapBytes}. One that must wait is part of a backlog, so its uploads are not paced. */
     <T> T runMerge(long heapBytes, Scheduler scheduler, Supplier<T> merge) {
+        boolean mustWait = shared.hasWaiters() || (shared.getUsedBytes() > 0 && shared.getFreeBytes() < heapBytes);
         shared.acquireBlocking(heapBytes, scheduler);
         try {
-            return merge.get();
+            return mustWait ? RequestClass.PROMOTED.call(merge) : merge.get();
         } finally {
             shared.release(heapBytes);
         }
