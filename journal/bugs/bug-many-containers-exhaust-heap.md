@@ -12,6 +12,18 @@ The emulator rounds each object up to 16 KiB. With a larger one, 1.5 GB of appen
 for which the emulator needs 3.8 to 6.5 GB. The node survived both of two such runs on a loaded machine, and took over everything in 90 and 101 s.
 In the first, the slowest append took 118 s. In the second, 503 of 1.5 million appends exceeded their timeout of 120 s. That slowness is not fixed.
 
+A smaller case shows why: two nodes with 2,048 containers and 5,000 appends a second shared three cores with the emulator. Each row is one run.
+
+| Build | The survivor has all 1,024 after, s | Slowest append, s |
+|---|---:|---:|
+| Default | 63 | 61 |
+| The host reads a container's state without computing its status; with other changes | 56 | 56 |
+| `commit-interval: 5s` | 33 | 38 |
+
+The cores carried about 5,000 store requests a second, and the takeovers need 130,000. We estimate that they got a third: each served container commits every 1.28 s with two fence probes, and checkpoints.
+The cluster agent took 14% of the node's CPU time, mostly for statuses. Cheaper statuses did not lower that, so the second change was removed.
+Not built: a longer cycle while takeovers wait. It would halve the time, but a cycle of 5 s is close to the 6 s after which a container counts as stalled.
+
 More containers still ended a node, so each member now announces a limit of one for each 120 KiB of heap (`ContainerLimits`), which placement never exceeds.
 The controller enforces it, and not the host: a host that refuses looks stalled, and would cause moves and exclusions.
 A container without an owner is routed to the controller, because its clients would otherwise see only a timeout without a reason.
@@ -20,7 +32,7 @@ A container without an owner is routed to the controller, because its clients wo
 
 The new scheduling changes every simulated run. In an intermediate version, seed 2 of `OutageRecoveryTest` took 37.0 s against its bound of 35 s.
 5 of 101 seeds exceeded the bound in that version and 2 of 108 before it, at the same median of 31.2 s. In the two traced seeds, the slowest containers were the takeovers
-of one node, as in [the outage decision](../decisions/outage-recovery.md). That tail is not fixed: starting a due pass without a timer only changed which seeds show it.
+of one node, as in [the outage decision](../decisions/outage-recovery.md). Starting a due pass without a timer only changed which seeds show it. That decision has the later fix.
 
 **Cost.** A task and a timer for each pass. Above 128 containers passes may wait, and above 256 the append budget is smaller.
 While containers have no owner, the controller visits all containers on each tick.

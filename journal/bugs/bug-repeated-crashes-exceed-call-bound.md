@@ -13,6 +13,12 @@
   | The takeovers | 1.1 s |
 
 - **With the AOT cache**, on a busier machine, the last start took 11.3 and 9.3 s in two runs, and the longest appends 31.5 and 29.4 s.
-- **Not built: no wait once all former nodes are live.** It would save 2 s, and move the limit from 18 to 20 s of crashes. After nodes have failed one after another, the assignment lists only the last one,
-  which would then receive all containers again.
+- **Shortened by 2 s.** Placement no longer waits once every node is live that the assignment lists as a member, as departed or as drained. In alternating starts of three nodes on three cores, without the cache,
+  all containers served after 15.1, 15.1 and 17.1 s before, and after 12.6, 13.7 and 14.6 s. From the election, that is 3.3 to 3.6 s against 1.3 to 1.6 s.
+  `ControllerTest.coldStartAfterACrashEndsAsSoonAsTheLastKnownNodeIsLive` tests it.
+- **No gain: the warm-up beside the verification of the store,** without waiting for it in a cold start. Three nodes took 12.4, 13.4 and 13.4 s before, and 14.1, 11.4 and 13.1 s with it. One node took 9.7 to 10.0 s against 9.5 to 10.3 s.
+  We infer that both load the same classes. It was removed.
+- **The rest is CPU time:** 8 to 10 s for each node without the cache. With it, a node takes 11 to 15 s, of which the compilers take 60%, so the cache lengthens a start on one core.
+  Compiler threads at a nice value of 10 gave 10.6 and 13.1 s against 12.7 to 16.6 s. That was not adopted, since nothing measured a saturated node with starved compilers.
+- **The wait for further nodes is unreliable.** In simulated traces, the first node received all containers at once if a crashed owner still counted as live in its first assignment, or if the controller changed during the wait. Balancing then moves them.
 - **Test.** `FailoverScenarioTest.repeatedCrashesOfAllNodesDelayACallByOneStartAfterTheLast`, an expected failure. It also asserts that the delays do not add up.

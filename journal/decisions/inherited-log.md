@@ -33,6 +33,23 @@ Each cell has the slowest append of three runs, in ms, whose moves inherit diffe
 - Ending a checkpoint at the boundary between the epochs changed nothing.
 - A checkpoint of over 2,048 segments still takes a slot, because the slots also bound the heap of unpublished rows.
 
+## Real processes
+
+Three nodes with 15 MB/s in six containers shared three cores with the emulator and the generator. `tc` limited each node to 20 MB/s inbound and 40 MB/s outbound. One node was drained or killed in second 26.
+The builds differed only in this change. Each figure is the highest p99 of a second, in ms, from one run; it is about 300 without a move.
+
+| Scenario | Before | The window | The window, and reads spread at 4 MB/s for each checkpoint |
+|---|---|---|---|
+| Drain | 1,458 | 635 | 823 |
+| Kill; the seconds above 500 ms | 2,007; 6 | 1,761; 2 | 1,614; 2 |
+| Drain with `retentionSeconds`, in alternating runs | 5,308; 4,112 | 2,343; 2,245 | 2,179; 2,572 |
+
+- **Spreading the reads gained nothing,** and would delay a checkpoint for which appends wait. It was removed.
+- **Wrong guess: the remaining 2 s were the read-back.** With retention, the benchmark's checker reads every append of the last 10 s from the new owner. The page cache then fetched the whole inherited log
+  in one round, 22 MB on each node, and the checkpoint read it again. That load belongs to the benchmark, but consumers that lag would cause it too.
+- **A limit of two page loads in flight** lowered that stall to 1,606 and 1,761 ms, but took 3,700 GETs instead of 460, so it was removed. Not built: a checkpoint that takes its log chunks from the page cache.
+- The 635 ms fall in the prefetch, which reads 64 KiB of each log chunk in one round: 8 MB for a container. Not built: a smaller first read, which can add a round to a takeover.
+
 ## What remains
 
 The bytes are the same: a move still costs its target one read and one write of the live log. On a link of 120 MB/s, which the failover fills to 90%, appends took over 1 s for 14, 5 and 6 s before, and for 6, 5 and 5 s with A and B.

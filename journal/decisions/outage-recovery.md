@@ -76,7 +76,7 @@ One to five seeds in a hundred still exceeded 35 s. Traces of the slowest contai
 | A and B | The 45 | 30.0 | 31.2 | 33.5 | 0 |
 | **A, B, and C: a failed request keeps its turn** | 60; 150 others | 30.1; 30.0 | 30.8; 30.7 | 32.9; 32.2 | 0 |
 | The same with a minimum of 4 for each session | The same | 30.3; 30.4 | 31.1; 31.2 | 31.8; 32.6 | 0 |
-| The final code, which counts the backlog at each decrease | 180 new ones | 30.0 | 30.6 | 32.6 | 0 |
+| The final code, which counts the backlog at each decrease | 180; 135 new ones | 30.0; 30.0 | 30.6; 30.8 | 32.6; 31.7 | 0 |
 
 C was not measured alone. The outage itself takes 25 s. What remains is chance: the nodes send about 500 writes a second to a limit of 300, so over half
 of the attempts fail, and one request in thousands fails 15 times in a row.
