@@ -6,12 +6,12 @@ whatever a client abandons is freed or shared. Sizes are for a default node.
 | Allocation | Grows with | Ends | Budget |
 |---|---|---|---|
 | Request frame, decompression window | The request | Its handler or batch is done; a fetch's at once | `requests` |
-| Parsed request, response objects, tasks | Its fields | The response is encoded and its group operations have ended | `calls` |
+| Parsed request, response objects, tasks | Its fields | The response is encoded and its group operations have ended | `calls`. Produce requests wait for 2/5 of it |
 | Connection | Connections | It closes | `calls`, 2 KiB |
 | Encoded response; records and read-ahead | The response | It is sent | `responses`; `deliveries` |
 | Partitions | Partitions in use | Eviction, which ends their long polls. The evicting request pays for the victim | 1/18 of the heap |
 | Queries for a partition's state, writer, index or records | Requests, during a stall | The query ends. Queued ones are shared or withdrawn | 1/72, by container and kind |
-| Idle producer states | Producers times partitions | Eviction | 1/72 |
+| [Producer states](kafka-producer-states.md) | Producers times partitions | Eviction of a partition's table | 1/18 |
 | Retry entries | Failed batches | Success, or the connection closes | `calls`, spare |
 | Groups: records, timers, joins, compiled patterns | Members and offsets | Unloading | 1/16 |
 | Waits for a group's load or commit | Requests, during a stall | After 20 s | The request's charge |
@@ -35,16 +35,10 @@ whatever a client abandons is freed or shared. Sizes are for a default node.
 - **Least recently used** is the worst order for consumers, which name their partitions in a cycle: one partition too many makes every lookup a miss. The victim is an idle partition from a sample, or else a random one.
 - **Charging loads to `calls`** would let one cold fetch close other clients' connections. A budget of their own makes them queue instead.
 - **Only keeping the charge of abandoned group requests** bounds the heap, but by estimate 1,000 retrying consumers would fill `calls` after minutes of an outage, and heartbeats would then be refused. So the waits also end.
-- **Retrying a batch that its container refused** would also cover a container that has reached its own share, but it would wait while holding a reservation of the same budget. The container honors the reservation instead.
+- **Retrying a batch that its container refused** would also cover a container that has reached its own share, but it would wait while holding a reservation of the same budget. The container honors the reservation instead. [A later fix](../bugs/bug-kafka-overload-fails-producers.md) retries too, without the reservation.
 
 ## A wrong guess
 
 `KafkaMemoryTest` was thought to count errors of its set-up. In 25 runs that printed the counter, it was always 0, and [four failed](../bugs/bug-kafka-reserved-batch-refused.md) for two faults of the node.
 
 After both fixes, that test passed 42 of 42 runs on two cores, most of them beside a second copy of itself.
-
-## Many producers are still slow
-
-With 50 producers and 500 partitions, the median period's slowest acknowledgement took 16.6 s, on 2.3 cores. An index of each log header's name changes, and
-cached producer states in their encoded form, lowered that to 0.8 cores, but only to 14.3 s (one run each). In another run the append budget was full after 40 s, and the clients
-saturated the four cores that they shared with the node. Whether checkpoints or the processor limit it is unknown, so neither change was kept.
