@@ -78,5 +78,8 @@ One to five seeds in a hundred still exceeded 35 s. Traces of the slowest contai
 | The same with a minimum of 4 for each session | The same | 30.3; 30.4 | 31.1; 31.2 | 31.8; 32.6 | 0 |
 | The final code, which counts the backlog at each decrease | 180; 135 new ones | 30.0; 30.0 | 30.6; 30.8 | 32.6; 31.7 | 0 |
 
+After other changes to the scheduler, one of 150 further seeds took 44.7 s, and the next 31.8 s. A random run of 503s among the reads had used up the 16 excuses, so the node limited all its requests to about 200 a second.
+Its throttled writes sustained that limit, and its takeovers got 65 reads a second. Reads now have 48 excuses. With 32, that seed took 29.7 s, and with 48 all 150 passed.
+
 C was not measured alone. The outage itself takes 25 s. What remains is chance: the nodes send about 500 writes a second to a limit of 300, so over half
 of the attempts fail, and one request in thousands fails 15 times in a row.

@@ -73,9 +73,9 @@ final class RateLimit {
      * whose appends have waited for long. A node that only commits less often has none, and so yields to one that takes containers
      * over. Equal factors alone would preserve any ratio of their rates.
      */
-    RateLimit(LongToIntFunction countBackloggedSessions, long nowNanos) {
+    RateLimit(LongToIntFunction countBackloggedSessions, int maxExcuseCount, long nowNanos) {
         this.countBackloggedSessions = countBackloggedSessions;
-        filter = new ThrottlingFilter(nowNanos);
+        filter = new ThrottlingFilter(maxExcuseCount, nowNanos);
         decreaseNanos = nowNanos;
         responseNanos = nowNanos;
     }

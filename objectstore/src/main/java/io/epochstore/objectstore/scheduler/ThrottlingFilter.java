@@ -32,9 +32,6 @@ final class ThrottlingFilter {
     /** More consecutive throttled responses mean an outage, with which the backoff of each request deals. */
     private static final int OUTAGE_RESPONSES = 16;
 
-    /** Covers the random runs of throttled responses among other errors. */
-    private static final int MAX_EXCUSE_COUNT = 16;
-
     private static final long MIN_WINDOW_NANOS = 500_000_000;
     private static final int MIN_WINDOW_RESPONSES = 16;
 
@@ -46,6 +43,7 @@ final class ThrottlingFilter {
         NOISE
     }
 
+    private final int maxExcuseCount;
     private double noiseFraction;
     private double recentFraction;
 
@@ -63,7 +61,9 @@ final class ThrottlingFilter {
     private double peakAcceptedRate;
     private long acceptedRunLength;
 
-    ThrottlingFilter(long nowNanos) {
+    /** {@code maxExcuseCount} should cover the random runs of throttled responses among other errors. */
+    ThrottlingFilter(int maxExcuseCount, long nowNanos) {
+        this.maxExcuseCount = maxExcuseCount;
         windowStartNanos = nowNanos;
     }
 
@@ -85,7 +85,7 @@ final class ThrottlingFilter {
      * faulty store returns a mixture of errors, which a lower rate does not cure.
      */
     void recordError() {
-        excuseCount = Math.min(MAX_EXCUSE_COUNT, excuseCount + 1);
+        excuseCount = Math.min(maxExcuseCount, excuseCount + 1);
     }
 
     Evidence classifyResponse(long nowNanos, int cost, boolean hasThrottledStatus, boolean limited) {

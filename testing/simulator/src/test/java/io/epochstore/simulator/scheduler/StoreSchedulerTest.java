@@ -210,6 +210,24 @@ class StoreSchedulerTest {
     }
 
     @Test
+    void runOfThrottledReadsAfterMoreOtherErrorsCausesNoLimit() {
+        runNode(node -> {
+            StoreSession session = node.openSession();
+            for (int index = 0; index < 100; index++) {
+                var failure = new StoreFault.Fail(index < 68 ? Kind.TRANSIENT : Kind.THROTTLED);
+                int attemptCount = sentKeys.size();
+                store.setFaultInjector(request -> {
+                    sentKeys.add(request.key());
+                    return sentKeys.size() == attemptCount + 1 ? failure : new StoreFault.None();
+                });
+                node.tasks.await(node.startReads(session, RequestClass.TAKEOVER, "slot", 1));
+
+                assertThat(node.scheduler.getLoad().rateLimited()).isFalse();
+            }
+        });
+    }
+
+    @Test
     void forkedTaskInheritsTheTag() {
         runNode(node -> {
             var tag = new RequestTag(RequestClass.QUERY, "tenant");
