@@ -11,4 +11,4 @@ The node's permits only enable read-ahead, so no scan waits for them. One permit
 **Test.** `TableOutageIsolationTest.longScanDoesNotWaitForOtherContainers` and `waitingLongScanTakesANewSnapshot`.
 
 **Cost.** A container runs one long scan where it ran up to four. Without a permit, a scan reads one block with each GET: 14 simulated seconds for
-4,000 attributes of the largest size. A scan whose call has ended still runs.
+4,000 attributes of the largest size. A scan whose call had ended still ran, until [a later fix](bug-lookups-repeat-long-scans.md).

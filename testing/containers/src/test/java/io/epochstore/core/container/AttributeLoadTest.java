@@ -22,6 +22,7 @@ import io.epochstore.core.api.RetainedHeap;
 import io.epochstore.core.api.RetentionPolicy;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.knownbug.KnownBug;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
 import java.time.Duration;
@@ -110,6 +111,33 @@ class AttributeLoadTest {
                     assertThat(cluster.await(container.findEventTimeRange(
                                     writers.getLast().segmentId(), 15_000, 20_001)))
                             .isEqualTo(new OffsetRange(22, 24));
+                });
+    }
+
+    @Test
+    void checkpointReadsLittleForDeletionsOfEmptyRanges() {
+        runScenario(
+                withBlockCache(1 << 20),
+                /* seedCount= */ 1,
+                cluster -> {
+                    var traffic = new StoreTraffic(cluster);
+                    Container container = cluster.openContainer("a");
+                    List<Writer> writers = createSegments(cluster, container, 100);
+                    int putCount = 10;
+                    for (int sequence = 1; sequence <= putCount; sequence++) {
+                        appendToAll(cluster, container, writers, sequence, createExpiringPut(sequence, LARGE_VALUE));
+                    }
+                    cluster.await(container.checkpointNow());
+                    cluster.sleepMillis(60_000);
+                    var deletion =
+                            new AttributeUpdate(List.of(), List.of(new AttributeRange(0, 1000, 2000)), List.of());
+                    appendToAll(cluster, container, writers, putCount + 1, new AppendMetadata(deletion));
+                    traffic.resetCounts();
+                    cluster.await(container.checkpointNow());
+                    long storedBytes = (long) putCount * writers.size() * LARGE_VALUE.getSizeBytes();
+                    KnownBug.expectFailure(
+                            "bug-range-deletions-read-every-level",
+                            () -> assertThat(traffic.sumReadBytes("/table/")).isLessThan(storedBytes / 10));
                 });
     }
 

@@ -1,0 +1,15 @@
+# A checkpoint reads every level of the tables for each range deletion
+
+Found while fixing [the stall of event times](bug-event-times-stall-many-segments.md). Open.
+
+**Symptom.** If most segments of a container delete a range of attributes between two checkpoints, each checkpoint reads a block of every level for each of them, even for an empty range.
+That is up to the whole table. The reads take 8 MiB in a round trip. With 200,000 segments and a range deletion on every second append, the rate held for the 330 s of one run, while the GETs rose from 45 to over 100 a second.
+
+**Cause.** A checkpoint turns a range into tombstones, so it must find the stored rows.
+
+**What was fixed.** Late event times delete single keys, which needs no read, unless they pass more than seven entries. Ranges of applications remain.
+
+**What stands in the way.** Range tombstones would remove the reads, and need a new stored format. Stopping at the newest level that has a lower entry of the event time index would be wrong for an
+import, which writes the highest entries first.
+
+**Test.** `AttributeLoadTest.checkpointReadsLittleForDeletionsOfEmptyRanges`.
