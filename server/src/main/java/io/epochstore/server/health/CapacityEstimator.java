@@ -27,7 +27,7 @@ public final class CapacityEstimator {
     /** Bounds the load of a member of full weight, as a multiple of the mean, since it must still afford moves. */
     public static final double MAX_FULL_LOAD_RATIO = 1.4;
 
-    /** The lowest weight, and the step by which a limit raises it. */
+    /** The lowest limit, and the step by which a limit rises, as weights. */
     private static final double WEIGHT_STEP = (double) MemberHealth.STEP_PERCENT / MemberHealth.FULL_PERCENT;
 
     /** Without a long queue, the throughput of a member is merely its load, and more than it can carry without delay. */
@@ -39,8 +39,8 @@ public final class CapacityEstimator {
     /** Too low for any container, but positive, as placement requires. */
     private static final double MIN_WEIGHT_WITH_BACKLOG = 0.01;
 
-    /** A lower mean delay is not worth a move. */
-    private static final long DELAY_TOLERANCE_MILLIS = 200;
+    /** Delays are compared with at least this one, because a small multiple of a lower one is not worth a move. */
+    private static final double MIN_REFERENCE_DELAY_MILLIS = 145;
 
     // Multiples of the median delay. The gap between them keeps load from returning to a member that is still slower.
     private static final double OVERLOAD_DELAY_RATIO = 1.4;
@@ -96,7 +96,7 @@ public final class CapacityEstimator {
     private double sharedQueueDelayMillis;
 
     /** The lowest recent median, which is that of the store without queues. It rises by 1 ms a second. */
-    private double storeDelayMillis;
+    private double storeDelayMillis = MIN_REFERENCE_DELAY_MILLIS;
 
     /** When a limit was first seen in the assignment. A planned one may never be written. */
     private record Change(long limitBytesPerSecond, long timeNanos) {}
@@ -115,7 +115,7 @@ public final class CapacityEstimator {
         medianDelayMillis =
                 Math.max(medianMeanDelayMillis, (double) computeMedian(active, CommitSummary::getPeakDelayMillis));
         double elapsedSeconds = (double) (nowNanos - updateNanos.orElse(nowNanos)) / 1e9;
-        storeDelayMillis = Math.min(medianMeanDelayMillis, storeDelayMillis + elapsedSeconds);
+        storeDelayMillis = Math.min(getReferenceDelayMillis(), storeDelayMillis + elapsedSeconds);
         sharedQueueDelayMillis = Math.max(
                 medianMeanDelayMillis,
                 Math.min(BACKLOG_DELAY_MILLIS, sharedQueueDelayMillis)
@@ -136,9 +136,8 @@ public final class CapacityEstimator {
     private boolean isOverloaded(PeerHealth member, long maxSpareLoad) {
         CommitSummary summary = getSummary(member);
         double maxDelayMillis = Doubles.max(
-                DELAY_TOLERANCE_MILLIS,
-                OVERLOAD_DELAY_RATIO * medianMeanDelayMillis,
-                QUEUE_DELAY_MILLIS + SHARED_QUEUE_RATIO * (sharedQueueDelayMillis - QUEUE_DELAY_MILLIS),
+                OVERLOAD_DELAY_RATIO * getReferenceDelayMillis(),
+                storeDelayMillis + SHARED_QUEUE_RATIO * (sharedQueueDelayMillis - storeDelayMillis),
                 medianDelayMillis);
         double maxThroughput = (summary.getCatchingUp() ? MAX_CATCH_UP_THROUGHPUT_RATIO : MAX_THROUGHPUT_RATIO)
                 * (double) maxSpareLoad;
@@ -156,21 +155,34 @@ public final class CapacityEstimator {
 
     /** Returns the weight to which an overloaded {@code member} of {@code weight} is relieved, so that one round of moves suffices. */
     public static double computeReliefWeight(double weight, PeerHealth member) {
-        return Math.max(
-                (weight - WEIGHT_STEP) * (hasLongQueue(member) ? 1 : RELIEF_RATIO),
-                hasBacklog(member) ? MIN_WEIGHT_WITH_BACKLOG : MIN_WEIGHT_WITHOUT_BACKLOG);
+        return hasBacklog(member) && weight <= MIN_WEIGHT_WITHOUT_BACKLOG
+                ? MIN_WEIGHT_WITH_BACKLOG
+                : Math.max(
+                        MIN_WEIGHT_WITHOUT_BACKLOG, (weight - WEIGHT_STEP) * (hasLongQueue(member) ? 1 : RELIEF_RATIO));
     }
 
     private static boolean hasBacklog(PeerHealth member) {
         return getSummary(member).getSustainedDelayMillis() > BACKLOG_DELAY_MILLIS;
     }
 
-    /** Returns whether {@code member} has no queue, and has recently committed about as quickly as the median member. */
+    /** Returns whether {@code member} has hardly any load, or has recently committed about as quickly as the median member. */
     public boolean hasSpareCapacity(PeerHealth member) {
-        return !hasQueue(member)
-                && !(carriesLoad(member) && member.isWaitingForStore())
-                && (double) getSummary(member).getMeanDelayMillis()
-                        <= Math.max(DELAY_TOLERANCE_MILLIS, SPARE_DELAY_RATIO * medianMeanDelayMillis);
+        return !carriesLoad(member)
+                || (!hasQueue(member) && !member.isWaitingForStore() && isMeanDelayWithin(SPARE_DELAY_RATIO, member));
+    }
+
+    /** An idle member reports only its scheduling delays and the rest of its earlier ones, to which commits would add. */
+    private boolean hasRecovered(PeerHealth member) {
+        boolean idle = getSummary(member).getPeakDelayMillis() == 0;
+        return hasSpareCapacity(member) && isMeanDelayWithin(idle ? SPARE_DELAY_RATIO - 1 : SPARE_DELAY_RATIO, member);
+    }
+
+    private boolean isMeanDelayWithin(double ratio, PeerHealth member) {
+        return (double) getSummary(member).getMeanDelayMillis() <= ratio * getReferenceDelayMillis();
+    }
+
+    private double getReferenceDelayMillis() {
+        return Math.max(MIN_REFERENCE_DELAY_MILLIS, medianMeanDelayMillis);
     }
 
     /** Returns whether {@code member} has a queue now, or has just had a backlog. During a catch-up, any recent commit counts. */
@@ -224,10 +236,7 @@ public final class CapacityEstimator {
                 if (limit == 0 || age.compareTo(DECREASE_INTERVAL) >= 0) {
                     entry.setLoadLimitBytesPerSecond(decreaseLimit(limit, health));
                 }
-            } else if (limit > 0
-                    && age.compareTo(INCREASE_INTERVAL) >= 0
-                    && isServing(entry)
-                    && hasSpareCapacity(health)) {
+            } else if (limit > 0 && age.compareTo(INCREASE_INTERVAL) >= 0 && isServing(entry) && hasRecovered(health)) {
                 double raised = (double) limit + WEIGHT_STEP * fullCapacity;
                 entry.setLoadLimitBytesPerSecond(raised < fullCapacity ? (long) Math.ceil(raised) : 0);
             }
@@ -235,7 +244,10 @@ public final class CapacityEstimator {
         serving.stream()
                 .filter(entry -> entry.getLoadLimitBytesPerSecond() > 0)
                 .forEach(entry -> MemberHealth.readFrom(entry)
-                        .limitWeight(Math.min(1, (double) entry.getLoadLimitBytesPerSecond() / fullCapacity))
+                        .limitWeight(Math.clamp(
+                                (double) entry.getLoadLimitBytesPerSecond() / fullCapacity,
+                                MIN_WEIGHT_WITHOUT_BACKLOG,
+                                1))
                         .writeTo(entry));
     }
 
@@ -253,7 +265,7 @@ public final class CapacityEstimator {
         if (!carriesLoad(health)) {
             return limit;
         }
-        double minLimit = (hasBacklog(health) ? WEIGHT_STEP : MIN_WEIGHT_WITHOUT_BACKLOG) * fullCapacity;
+        double minLimit = WEIGHT_STEP * fullCapacity;
         long decreased = Math.max(getSummary(health).getThroughputBytesPerSecond(), (long) minLimit);
         return limit == 0 ? decreased : Math.min(limit, decreased);
     }

@@ -30,8 +30,8 @@ public final class CommitMeter {
     /** Bounds what a tick adds to the mean beyond the sustained delay, since a move cannot shorten a pause that has ended. */
     private static final long MAX_SPIKE_MILLIS = 500;
 
-    /** Outside its commit, an append waits about this often for a thread of the node to be scheduled. */
-    private static final int WAKE_UP_COUNT = 4;
+    /** An append waits about this often for a thread to be scheduled, beyond what the delay of the median container shows. */
+    private static final int WAKE_UP_COUNT = 6;
 
     private static final long NO_DELAY = -1;
 

@@ -86,6 +86,7 @@ final class FluidCluster {
         final Queue<Long> probeMillis = EvictingQueue.create(40);
 
         double capacity = FULL_CAPACITY;
+        Duration schedulingDelay = Duration.ZERO;
         double capacityNoise;
         double pendingUploadBytes;
         double addedSecondsAtMeanLoad;
@@ -151,6 +152,11 @@ final class FluidCluster {
     /** Delays the commits of {@code member} in proportion to its load, as a shortage of CPU time does. */
     void setAddedDelay(long member, double secondsAtMeanLoad) {
         nodes.get(member).addedSecondsAtMeanLoad = secondsAtMeanLoad;
+    }
+
+    /** Delays the timers of {@code member} at any load, as CPU steal does. */
+    void setSchedulingDelay(long member, Duration delay) {
+        nodes.get(member).schedulingDelay = delay;
     }
 
     int getHandoffCount() {
@@ -326,7 +332,7 @@ final class FluidCluster {
                     .getPositionBuilder()
                     .setEpoch(container.epoch);
         }
-        node.meter.recordTick(samples, Duration.ZERO, nowNanos);
+        node.meter.recordTick(samples, node.schedulingDelay, nowNanos);
         node.probeMillis.add(nodeDelayMillis);
         heartbeat
                 .addProbesBuilder()

@@ -4,6 +4,8 @@ import static io.epochstore.server.controller.FluidCluster.MEAN_LOAD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.server.controller.FluidCluster.Shape;
+import io.epochstore.server.health.MemberHealth;
+import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +70,34 @@ class UnevenFleetTest {
         cluster.runForSeconds(160);
 
         assertThat(cluster.getFailoverCount() + cluster.getHandoffCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void memberWithCpuStealRegainsNoWeightUntilThatEnds(long seed) {
+        FluidCluster cluster = createUnevenFleet(seed);
+        cluster.setAddedDelay(2, 0.2);
+        cluster.setSchedulingDelay(2, Duration.ofMillis(12));
+        cluster.runForSeconds(60);
+
+        for (int second = 0; second < 180; second += 5) {
+            cluster.runForSeconds(5);
+            assertThat(getWeightPercent(cluster, 2)).isLessThanOrEqualTo(40);
+        }
+
+        cluster.setAddedDelay(2, 0);
+        cluster.setSchedulingDelay(2, Duration.ZERO);
+        cluster.runForSeconds(240);
+        assertThat(getWeightPercent(cluster, 2)).isEqualTo(100);
+    }
+
+    private static int getWeightPercent(FluidCluster cluster, long member) {
+        return cluster.getAssignment().getMembersList().stream()
+                .filter(entry -> entry.getMember().getIncarnation() == member)
+                .map(MemberHealth::readFrom)
+                .findFirst()
+                .orElseThrow()
+                .weightPercent();
     }
 
     /** Returns a fleet in which every seventh member has been slow for a minute. */

@@ -65,7 +65,7 @@ class CommitMeterTest {
     void lastingSchedulingDelayRaisesTheMeanDelayOfFastCommits() {
         schedulingDelay = Duration.ofMillis(25);
 
-        assertThat(runTicks(600, FAST).getMeanDelayMillis()).isEqualTo(200);
+        assertThat(runTicks(600, FAST).getMeanDelayMillis()).isEqualTo(250);
     }
 
     private CommitSummary runTicks(int tickCount, Sample... samples) {
