@@ -41,7 +41,8 @@ A handoff already waits in that state, and no successor could read the log.
 
 - **Failed attempt:** a retry loop above the sessions lost the request's class and its cancellation.
 - **Before the loss is noticed,** a rejection still discarded the log, and an emptied bucket that answers is never noticed. Repeating the PUT without limit would let a 403 that is particular to one node delay the takeover.
-  So a rejection now starts the GET that waives a handoff's checkpoint, and ends the epoch only once that has found the last slot.
+  So a rejection now starts the GET that waives a handoff's checkpoint, and ends the epoch only once that has found the first and the last slot.
+  The first version read only the last, which a later append stores in an emptied bucket. A model reviewer found that; `ownerKeepsItsLogIfAnEmptiedBucketHasOnlyItsLaterSlots` shows it.
 - **Cost:** with one separate log bucket, a rejected checkpoint ends the epoch up to 2 s later.
 - **Limit:** a crash, and the two cases of a handoff above, still lose the only copy.
 - **Tests:** in `LogCopyDamageTest`, `ownerKeepsTheLogOfALostBucketWhileItsCheckpointIsRejected`, `ownerKeepsItsLogIfACheckpointIsRejectedBeforeItNoticesTheLoss` and `rejectedCheckpointEndsTheEpochIfTheOnlyLogBucketHasTheLog`.

@@ -256,9 +256,7 @@ final class SegmentDraft {
             if (operation instanceof LogOperation.TruncateSegment truncate) {
                 raiseStartOffset(truncate.startOffset());
             } else if (!(operation instanceof LogOperation.CreateSegment)
-                    && (!isDeleted()
-                            || operation instanceof LogOperation.EndGrace
-                            || operation instanceof LogOperation.RenewGrace)) {
+                    && (!isDeleted() || operation.canFollowDeletion())) {
                 long discardedOffset = getDiscardedOffset(row);
                 row = SegmentTransition.apply(row, operation, section.header().commitTimeMillis());
                 // The row may be newer than the operation.

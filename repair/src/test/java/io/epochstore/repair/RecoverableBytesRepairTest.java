@@ -51,6 +51,22 @@ class RecoverableBytesRepairTest {
     }
 
     @Test
+    void fsckAcceptsTheRenewalOfADeletedSegmentInTheLiveLog() {
+        RepairCluster.runScenario(1, cluster -> {
+            cluster.setGracePeriod(Duration.ofMinutes(10));
+            var fixture = new RepairTest.Fixture(cluster);
+            fixture.appendText("aaa");
+            cluster.await(fixture.owner.container().deleteSegment(fixture.segmentId));
+            cluster.sleepMillis(Duration.ofMinutes(6).toMillis());
+            cluster.await(fixture.owner.container().getRemovals().renewGracePeriods(fixture.segmentId));
+            fixture.owner.process().kill();
+
+            assertThat(cluster.recoverVersion().liveLog()).isNotEmpty();
+            assertThat(cluster.runFsck().problems()).isEmpty();
+        });
+    }
+
+    @Test
     void gracePeriodOutlastsALostHoldUntilTheRelease() {
         RepairCluster.runScenario(1, cluster -> {
             Duration period = Duration.ofMinutes(10);

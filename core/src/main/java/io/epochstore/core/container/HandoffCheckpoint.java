@@ -5,13 +5,11 @@ import io.epochstore.core.format.layout.BucketDirectory;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.state.epoch.EpochContext;
 import io.epochstore.core.state.segment.CommittedState;
-import io.epochstore.core.state.segment.LiveChunk;
 import io.epochstore.core.write.checkpoint.Checkpointer;
 import io.epochstore.objectstore.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -93,17 +91,8 @@ final class HandoffCheckpoint {
         if ((isWaivable || isProbeRequested) && !probeRunning && !context.mayBeLogLost()) {
             probeRunning = true;
             isProbeRequested = false;
-            List<LiveChunk> log = state.getSnapshot().log();
-            // An inherited chunk has no copy in memory.
-            Optional<LogKey> lastSlot = log.reversed().stream()
-                    .map(chunk -> chunk.getHeader().key())
-                    .filter(key -> key.epoch() == context.epoch())
-                    .findFirst()
-                    .map(key -> context.journal()
-                            .getState()
-                            .listLogCopies(key.offset())
-                            .getFirst());
-            context.startTask("probe-log", () -> lastSlot.map(context::probeKey).orElse(true), isStored -> {
+            List<LogKey> slots = listOutermostSlots();
+            context.startTask("probe-log", () -> slots.stream().allMatch(context::probeKey), isStored -> {
                 probeRunning = false;
                 if (isStored) {
                     logFoundNanos =
@@ -114,6 +103,17 @@ final class HandoffCheckpoint {
                 }
             });
         }
+    }
+
+    /** An emptied bucket lacks the oldest slot, and a restored one the newest. An inherited chunk has no copy in memory. */
+    private List<LogKey> listOutermostSlots() {
+        List<LogKey> slots = state.getSnapshot().log().stream()
+                .map(chunk -> chunk.getHeader().key())
+                .filter(key -> key.epoch() == context.epoch())
+                .map(key ->
+                        context.journal().getState().listLogCopies(key.offset()).getFirst())
+                .toList();
+        return slots.size() <= 2 ? slots : List.of(slots.getFirst(), slots.getLast());
     }
 
     void endWaits() {

@@ -46,7 +46,7 @@ final class LogReplayCheck {
             if (segments.putIfAbsent(segmentId, SegmentTransition.createRow(create)) != null) {
                 addCorruption(key, "it creates segment " + segmentId + ", which exists");
             }
-        } else if (segment == null || (segment.isDeleted() && !(operation instanceof LogOperation.EndGrace))) {
+        } else if (segment == null || (segment.isDeleted() && !operation.canFollowDeletion())) {
             addCorruption(key, "it changes segment " + segmentId + ", which does not exist");
         } else {
             if (operation instanceof LogOperation.AppendData append && append.offset() != segment.length()) {

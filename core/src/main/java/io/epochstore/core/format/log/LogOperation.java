@@ -77,6 +77,11 @@ public sealed interface LogOperation {
     /** Deletes a segment and frees its name. */
     record DeleteSegment(long segmentId, String name) implements LogOperation {}
 
+    /** Returns whether this operation is valid for a segment that is deleted, and still recoverable. */
+    default boolean canFollowDeletion() {
+        return this instanceof RenewGrace || this instanceof EndGrace;
+    }
+
     /** An operation that changes a segment's grace periods. */
     sealed interface GraceOperation extends LogOperation {}
 
@@ -87,10 +92,10 @@ public sealed interface LogOperation {
     /** Gives the next truncation by retention a grace period, because a limit was shortened. */
     record DeferGrace(long segmentId) implements GraceOperation {}
 
-    /** Lets every grace period of the segment last for at least {@code durationMillis} after this commit. It can follow a deletion. */
+    /** Lets every grace period of the segment last for at least {@code durationMillis} after this commit. */
     record RenewGrace(long segmentId, long durationMillis) implements GraceOperation {}
 
-    /** Gives up the removed bytes below {@code offset}. It can follow a deletion. */
+    /** Gives up the removed bytes below {@code offset}. */
     record EndGrace(long segmentId, long offset) implements GraceOperation {}
 
     /** Marks a segment as an unfinished copy. If {@code exclusive}, only requests with its creation token may change it. */

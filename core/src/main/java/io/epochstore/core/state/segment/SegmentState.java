@@ -37,12 +37,7 @@ public final class SegmentState {
     }
 
     private void apply(LogOperation operation, long commitTimeMillis) {
-        checkState(
-                !isDeleted()
-                        || operation instanceof LogOperation.EndGrace
-                        || operation instanceof LogOperation.RenewGrace,
-                "%s follows the deletion of its segment",
-                operation);
+        checkState(!isDeleted() || operation.canFollowDeletion(), "%s follows the deletion of its segment", operation);
         if (operation instanceof LogOperation.AppendData append) {
             appendBytes(append.offset(), append.length());
         } else {

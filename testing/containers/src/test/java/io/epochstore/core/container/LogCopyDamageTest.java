@@ -494,6 +494,26 @@ class LogCopyDamageTest {
     }
 
     @Test
+    void ownerKeepsItsLogIfAnEmptiedBucketHasOnlyItsLaterSlots() {
+        runScenario(cluster -> {
+            SimulatedBuckets buckets = cluster.useBuckets(1, 1);
+            Container owner = cluster.openContainer("owner");
+            Writer writer = appendAndLoseLogBucket(cluster, buckets, owner);
+            buckets.restoreBucket();
+            cluster.append(owner, writer.newAppend(2, "two"));
+            cluster.injectFault(request -> request.operation() == StoreRequest.Operation.CREATE, REJECTION);
+
+            CompletableFuture<Void> checkpoint = owner.checkpointNow();
+            cluster.sleepMillis(20_000);
+
+            assertThat(owner.getTermination()).isNotDone();
+            cluster.clearFaults();
+            cluster.await(checkpoint);
+            assertThat(cluster.readAll(owner, writer)).isEqualTo("onetwo");
+        });
+    }
+
+    @Test
     void rejectedCheckpointEndsTheEpochIfTheOnlyLogBucketHasTheLog() {
         runScenario(cluster -> {
             cluster.useBuckets(1, 1);
