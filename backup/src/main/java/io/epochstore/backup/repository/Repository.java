@@ -283,7 +283,7 @@ public final class Repository {
         sources.createIfAbsent(sources.findLatestNumber() + 1, new BinaryWriter().writeString(uris));
     }
 
-    /** Returns the latest argument of {@link #recordSourceUris}. The commands of version 0.3.0 and earlier have recorded none. */
+    /** Returns the latest argument of {@link #recordSourceUris}. The commands of format 9 and earlier have recorded none. */
     public Optional<String> findSourceUris() {
         int number = sources.findLatestNumber();
         if (number == 0) {

@@ -83,6 +83,23 @@ class RepositoryFormatTest {
         });
     }
 
+    /** Format 10 has added this record. */
+    @Test
+    void sourceRecordHasItsGoldenBytes() {
+        new Simulation(0).run(environment -> {
+            byte[] golden = HexFormat.of()
+                    .parseHex("45505354000000370110" + "00000000000000010000000000000002" + "0a736f75726365732f5631"
+                            + "0d73333a2f2f612c73333a2f2f62" + "03cad24e");
+            var bucket = new InMemoryObjectStore(() -> 0);
+            Repository repository = Repository.openOrCreate(
+                    bucket, new ClusterRecord(new UUID(1, 2), 8, List.of("bucket")), environment, () -> {});
+            repository.recordSourceUris("s3://a,s3://b");
+
+            assertThat(bucket.getObjects().get("sources/V1")).inHexadecimal().isEqualTo(golden);
+            assertThat(repository.findSourceUris()).contains("s3://a,s3://b");
+        });
+    }
+
     private static <T> void verifyBody(
             T expected, Consumer<BinaryWriter> write, Function<BinaryReader, T> read, String goldenHex) {
         byte[] golden = HexFormat.of().parseHex(goldenHex.replace(" ", ""));

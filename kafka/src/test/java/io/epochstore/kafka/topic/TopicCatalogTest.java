@@ -4,6 +4,7 @@ import static io.epochstore.kafka.topic.SimulatedTopics.NO_DEADLINE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Longs;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.epochstore.core.api.AttributeKey;
@@ -469,6 +470,27 @@ class TopicCatalogTest {
             assertThatThrownBy(() -> partition.produceRecord(2, VALUE)).isInstanceOf(PolicyViolationException.class);
             assertThat(partition.consumeRecords()).isEqualTo(Map.of(0L, 1L));
             assertThatThrownBy(partition::findEndOffset).isInstanceOf(PolicyViolationException.class);
+        });
+    }
+
+    /** Format 10 has added this attribute. */
+    @Test
+    void reuseTimeKeepsItsStoredEncoding() {
+        runScenario((cluster, node) -> {
+            createTopic(node, NAME, TopicConfig.DEFAULT);
+            deleteTopic(node);
+            long startMillis = cluster.environment.clock().currentTimeMillis();
+            createTopic(node, NAME, TopicConfig.DEFAULT);
+
+            long catalogId = getSegment(cluster, KafkaSegments.CATALOG_NAME).segmentId();
+            assertThat(cluster.await(cluster.getContainer(KafkaSegments.CATALOG_NAME)
+                                    .scanAttributes(
+                                            catalogId, new AttributeKey(3, CatalogEntries.hashName(NAME)).toRange(), 1))
+                            .attributes())
+                    .singleElement()
+                    .satisfies(attribute -> assertThat(
+                                    Longs.fromByteArray(attribute.value().toByteArray()))
+                            .isBetween(startMillis, cluster.environment.clock().currentTimeMillis()));
         });
     }
 

@@ -3,6 +3,7 @@ package io.epochstore.kafka.topic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.time.Instant;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,18 @@ class TopicTest {
                 .isEqualTo(HexFormat.of().formatHex(stored.toByteArray()));
         assertThat(Topic.decode(stored, TOPIC.catalogSegmentId())).isEqualTo(topic);
         assertThat(topic.getSegmentName(2)).isEqualTo("kafka/t/0102030405060708/2");
+    }
+
+    /** From format 10, the low 32 bits of the last field are a leader epoch if they are at least 2^24. */
+    @Test
+    void keepsTheStoredEncodingOfItsLeaderEpoch() {
+        Topic topic = TOPIC.withLaterLeaderEpoch(
+                LeaderEpochs.INITIAL, Instant.parse("2021-01-01T00:00:00Z").toEpochMilli());
+        ByteString stored = ByteString.fromHex("01" + "0174" + "0102030405060708" + "00" + "03" + "00" + "808a8a0f");
+
+        assertThat(topic.encode()).isEqualTo(stored);
+        assertThat(Topic.decode(stored, TOPIC.catalogSegmentId()).getLeaderEpoch())
+                .isEqualTo(366 * 86_400);
     }
 
     /** A delayed copy of the first change expects the original encoding, and would otherwise apply again. */

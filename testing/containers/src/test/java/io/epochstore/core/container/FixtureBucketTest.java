@@ -31,7 +31,9 @@ class FixtureBucketTest {
         "8, 2, false",
         "8, 2, true",
         "9, 2, false",
-        "9, 2, true"
+        "9, 2, true",
+        "10, 2, false",
+        "10, 2, true"
     })
     void storedBucketIsReadCompactedAndCollected(int formatVersion, int journalSealCount, boolean crashed) {
         runScenario(cluster -> {
