@@ -55,3 +55,19 @@ and a restart of over 30 s would have timed appends out.
 
 An earlier run showed a defect. A resumed node still resigned for 2 s after a failed write to ZooKeeper, so the old node claimed the role, and the new one claimed it back as the newer: 18 claims in 1.1 s. A successful write now ends the
 resignation, which left 3. No automated test covers that.
+
+## Format 10
+
+These additions needed no new tag, and were first written under version 9. A build of format 9 opened the first two without an error, and its `fsck` found no problem. Its other behavior below was read from its code.
+
+| Addition | A build of format 9 |
+|---|---|
+| Pin 2 of an unproved import | Lists it, but `fsck` does not report the copy. An erasure is refused, and a restore releases the pin |
+| Namespace -4, the origins of a copy | Keeps and exports them. It records none, and its erasure searches for no copy |
+| `sources/V<n>` of a repository | Ignores it, so a prune reads the store's holds only with `--store` |
+| Generation 999,999,999 of a promotion | Would choose another generation if it repeated that promotion |
+| Leader epoch in an entry of Kafka's catalog | Takes it for the number of changes, and states no epoch to consumers |
+| Namespace 3 of Kafka's catalog | Neither reads nor writes it |
+
+Each of these silently drops a protection, so they have a version of their own. That build now refuses the container before it writes anything. A repository has no such version, so its tools must still be upgraded.
+`rolling-upgrade` from format 9 passed in a single run on a loaded machine.
