@@ -64,10 +64,10 @@ These additions needed no new tag, and were first written under version 9. A bui
 |---|---|
 | Pin 2 of an unproved import | Lists it, but `fsck` does not report the copy. An erasure is refused, and a restore releases the pin |
 | Namespace -4, the origins of a copy | Keeps and exports them. It records none, and its erasure searches for no copy |
-| `sources/V<n>` of a repository | Ignores it, so a prune reads the store's holds only with `--store` |
+| `sources/V<n>` of a repository | Ignores it, and a prune applies only the holds of the latest backup |
 | Generation 999,999,999 of a promotion | Would choose another generation if it repeated that promotion |
 | Leader epoch in an entry of Kafka's catalog | Takes it for the number of changes, and states no epoch to consumers |
 | Namespace 3 of Kafka's catalog | Neither reads nor writes it |
 
 Each of these silently drops a protection, so they have a version of their own. That build now refuses the container before it writes anything. A repository has no such version, so its tools must still be upgraded.
-`rolling-upgrade` from format 9 passed in a single run on a loaded machine.
+`rolling-upgrade` from formats 5 and 9 passed, in a single run each, on a loaded machine.
