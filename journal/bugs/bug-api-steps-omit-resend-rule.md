@@ -9,5 +9,6 @@
   The lookup needs no commit, and replaces the one after it.
 - **Cost.** The container's queue waits for that lookup: a search of the live log in memory, and a table block for an original that is already checkpointed. A command whose writers were not cached looks their rows up once more.
 - **Rejected.** Keeping the fingerprints in memory takes up to 32 KB for each writer. Refusing the new append as retryable would make each client send its backlog twice after a crash.
-- **Remains.** The comparison still follows the commit if the original has not committed yet, which needs two payloads for one sequence in one generation, or if its table block is damaged. The note ends with the eviction of the row.
+- **Remains.** The comparison still follows the commit if the original has not committed yet, which needs two payloads for one sequence in one generation, or if its table block is damaged. The note [ends with a takeover or the eviction of the row](bug-mismatch-refusal-ends-at-takeover.md).
+- **Regression.** The early comparison [could use a removed writer's append](bug-resend-compared-with-removed-writer.md).
 - **Tests.** `WriterLifetimeTest.appendBehindAMismatchedResendIsNotStored` and `newGenerationAppendsAfterAMismatchedResend`.

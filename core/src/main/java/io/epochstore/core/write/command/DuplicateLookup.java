@@ -1,5 +1,7 @@
 package io.epochstore.core.write.command;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -16,9 +18,11 @@ import io.epochstore.core.state.segment.SegmentState;
 import io.epochstore.core.state.segment.Snapshot;
 import io.epochstore.core.state.segment.WriterState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * Finds the original offsets of duplicates in a snapshot. Blocks; single use.
@@ -30,8 +34,29 @@ final class DuplicateLookup {
     private final Snapshot snapshot;
     private final SetMultimap<AppendId, Duplicate> unresolved = LinkedHashMultimap.create();
     private final Map<Duplicate, Outcome<Long>> outcomes = new HashMap<>();
+    private final Set<WriterKey> writerKeys = new HashSet<>();
+
+    /** The position in the snapshot of each of {@code writerKeys} that the search has found. */
+    private final Map<WriterKey, WriterPosition> positions = new HashMap<>();
 
     private record AppendId(WriterKey writer, long sequence) {}
+
+    private record WriterPosition(long generation, long lastSequence) {
+        static WriterPosition computeAfter(LogOperation.WriterOperation operation) {
+            return switch (operation) {
+                case LogOperation.AppendData append -> new WriterPosition(append.generation(), append.sequence());
+                case LogOperation.OpenWriter open -> new WriterPosition(open.generation(), open.lastSequence());
+                case LogOperation.ImportWriter imported ->
+                    new WriterPosition(
+                            imported.generation(), imported.progress().lastSequence());
+                case LogOperation.RemoveWriter _ -> new WriterPosition(0, 0);
+            };
+        }
+
+        boolean includesOriginal(Duplicate duplicate) {
+            return generation == duplicate.generation() && lastSequence >= duplicate.sequence();
+        }
+    }
 
     private record Original(long generation, long offset, OptionalLong fingerprint) {
         Outcome<Long> compareWith(Duplicate duplicate) {
@@ -49,6 +74,7 @@ final class DuplicateLookup {
         this.snapshot = snapshot;
         duplicates.forEach(
                 duplicate -> unresolved.put(new AppendId(duplicate.writer(), duplicate.sequence()), duplicate));
+        duplicates.forEach(duplicate -> writerKeys.add(duplicate.writer()));
     }
 
     /** Returns an outcome for each of {@code duplicates}, whose originals must have committed. */
@@ -65,10 +91,15 @@ final class DuplicateLookup {
         var lookup = new DuplicateLookup(snapshot, duplicates);
         lookup.searchLog();
         lookup.searchTables();
+        // While an original is uncommitted, the search can find the same sequence of a removed writer with the same id.
+        lookup.outcomes
+                .keySet()
+                .removeIf(duplicate -> !requireNonNull(lookup.positions.get(duplicate.writer()))
+                        .includesOriginal(duplicate));
         return lookup.outcomes;
     }
 
-    /** Starts with the newest chunk, since most originals are recent. */
+    /** Starts with the newest operation, so that it finds an original before the same sequence of a removed writer. */
     private void searchLog() {
         List<Long> segmentIds = getUnresolvedSegmentIds();
         for (LiveChunk chunk : snapshot.log().reversed()) {
@@ -84,7 +115,11 @@ final class DuplicateLookup {
     }
 
     private void searchOperations(List<LogOperation> operations) {
-        for (LogOperation operation : operations) {
+        for (LogOperation operation : operations.reversed()) {
+            if (operation instanceof LogOperation.WriterOperation change
+                    && writerKeys.contains(change.getWriterKey())) {
+                positions.computeIfAbsent(change.getWriterKey(), _ -> WriterPosition.computeAfter(change));
+            }
             if (operation instanceof LogOperation.AppendData append) {
                 resolveDuplicates(
                         new AppendId(append.getWriterKey(), append.sequence()),
@@ -117,6 +152,7 @@ final class DuplicateLookup {
 
     private void searchRow(WriterRow row, List<AppendId> ids) {
         for (AppendId id : ids) {
+            positions.putIfAbsent(id.writer(), new WriterPosition(row.generation(), row.lastSequence()));
             row.findOffset(id.sequence())
                     .ifPresent(offset -> resolveDuplicates(
                             id, new Original(row.generation(), offset, row.findFingerprint(id.sequence()))));

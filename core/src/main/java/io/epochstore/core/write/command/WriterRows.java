@@ -26,7 +26,7 @@ final class WriterRows extends RowTable<WriterKey, WriterState> {
     /**
      * @param omittedCount how many of the writer's first appends its digest omits
      * @param mismatchedSequence the sequence of a resend of this generation that differed from the stored append. It is not stored,
-     *     since a client that resends to a new owner starts at its oldest unacknowledged append
+     *     so a takeover or the eviction of the row resets it
      */
     private record RareFields(long omittedCount, long mismatchedSequence) {
         static final RareFields NONE = new RareFields(0, 0);

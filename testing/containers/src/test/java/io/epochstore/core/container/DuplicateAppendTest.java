@@ -7,6 +7,7 @@ import io.epochstore.core.api.Append;
 import io.epochstore.core.api.Container;
 import io.epochstore.core.api.ErrorCode;
 import io.epochstore.core.api.Outcome;
+import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.container.TestCluster.Writer;
 import io.epochstore.simulator.StoreFault;
 import io.epochstore.simulator.StoreRequest;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The lookup of a duplicate's original offset, which follows the commit of its batch. */
@@ -104,12 +106,76 @@ class DuplicateAppendTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"old, false", "new, false", "old, true", "new, true"})
+    void resendOfAnUncommittedAppendIsNotComparedWithARemovedWriter(String payload, boolean checkpointed) {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer removed = cluster.createSegment(container, "truck");
+            cluster.append(container, removed.newAppend(1, "old"));
+            if (checkpointed) {
+                cluster.await(container.checkpointNow());
+            }
+            cluster.await(container.removeWriter(
+                    new WriterKey(removed.segmentId(), removed.writerId()), removed.generation()));
+            Writer writer = cluster.openWriter(container, removed.segmentId(), removed.writerId());
+            delayCommits(cluster);
+            CompletableFuture<Long> original = cluster.startAppend(container, writer.newAppend(1, payload));
+            cluster.sleepMillis(20);
+            assertThat(original).isNotDone();
+
+            assertThat(cluster.append(container, writer.newAppend(1, payload))).isEqualTo(3);
+            assertThat(cluster.append(container, writer.newAppend(2, "next"))).isEqualTo(6);
+        });
+    }
+
+    @Test
+    void resendIsNotComparedWithARemovedWriterInTheChunkOfItsOriginal() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer removed = cluster.createSegment(container, "truck");
+            var key = new WriterKey(removed.segmentId(), removed.writerId());
+            // Generations are consecutive, so the append can be sent before the reply to its OpenWriter.
+            var writer = new Writer(removed.segmentId(), removed.writerId(), removed.generation() + 1);
+            cluster.sleepMillis(2000);
+            var _ = cluster.startAppend(container, removed.newAppend(1, "old"));
+            var _ = container.removeWriter(key, removed.generation());
+            var _ = container.openWriters(List.of(key), 42);
+            assertThat(cluster.append(container, writer.newAppend(1, "new"))).isEqualTo(3);
+
+            assertThat(cluster.append(container, writer.newAppend(1, "new"))).isEqualTo(3);
+        });
+    }
+
+    @Test
+    void resendIsNotComparedWithAWriterWhoseRemovalIsUncommitted() {
+        runScenario(cluster -> {
+            Container container = cluster.openContainer("a");
+            Writer removed = cluster.createSegment(container, "truck");
+            var key = new WriterKey(removed.segmentId(), removed.writerId());
+            var writer = new Writer(removed.segmentId(), removed.writerId(), removed.generation() + 1);
+            cluster.append(container, removed.newAppend(1, "old"));
+            delayCommits(cluster);
+            var removal = container.removeWriter(key, removed.generation());
+            var _ = container.openWriters(List.of(key), 42);
+            var _ = cluster.startAppend(container, writer.newAppend(1, "new"));
+            cluster.sleepMillis(20);
+            assertThat(removal).isNotDone();
+
+            assertThat(cluster.append(container, writer.newAppend(1, "new"))).isEqualTo(3);
+        });
+    }
+
+    private static void delayCommits(TestCluster cluster) {
+        cluster.injectFault(request -> request.key().contains("/log/"), new StoreFault.Delay(Duration.ofMillis(400)));
+    }
+
     /** Appends twice, and resends the second while it commits, so that its lookup follows the {@code confirmation} of the ownership. */
     private static CompletableFuture<Long> resendBeforeTheCommit(
             TestCluster cluster, Container container, Writer writer, CompletableFuture<Void> confirmation) {
         cluster.append(container, writer.newAppend(1, "a"));
         cluster.sleepMillis(2000);
-        cluster.injectFault(request -> request.key().contains("/log/"), new StoreFault.Delay(Duration.ofMillis(400)));
+        delayCommits(cluster);
         CompletableFuture<Long> original = cluster.startAppend(container, writer.newAppend(2, "bb"));
         cluster.sleepMillis(20);
         cluster.injectFault(

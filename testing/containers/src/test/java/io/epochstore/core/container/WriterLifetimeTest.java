@@ -11,6 +11,7 @@ import io.epochstore.core.api.Outcome;
 import io.epochstore.core.api.WriterKey;
 import io.epochstore.core.api.WriterOpening;
 import io.epochstore.core.container.TestCluster.Writer;
+import io.epochstore.knownbug.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -88,6 +89,24 @@ class WriterLifetimeTest {
             assertThat(cluster.await(container.append(
                             List.of(writer.newAppend(1, "one"), writer.newAppend(2, "two")), () -> {})))
                     .containsExactly(new Outcome.Success<>(0L), new Outcome.Success<>(3L));
+        });
+    }
+
+    @Test
+    void appendBehindAMismatchedResendIsNotStoredByTheNextOwner() {
+        runScenario(cluster -> {
+            Container first = cluster.openContainer("a");
+            Writer writer = cluster.createSegment(first, "truck");
+            cluster.append(first, writer.newAppend(1, "one"));
+            cluster.assertFailure(ErrorCode.RESEND_MISMATCH, cluster.startAppend(first, writer.newAppend(1, "other")));
+
+            Container second = cluster.openContainer("b");
+            cluster.await(second.append(List.of(writer.newAppend(2, "two")), () -> {}));
+
+            String stored = cluster.readAll(second, writer);
+            KnownBug.expectFailure(
+                    "bug-mismatch-refusal-ends-at-takeover",
+                    () -> assertThat(stored).isEqualTo("one"));
         });
     }
 
