@@ -8,6 +8,7 @@ import io.epochstore.objectstore.InMemoryObjectStore;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.http.UploadPacing;
 import io.epochstore.objectstore.scheduler.RequestClass;
+import io.epochstore.objectstore.scheduler.RequestTag;
 import io.epochstore.objectstore.scheduler.SchedulerSettings;
 import io.epochstore.objectstore.scheduler.StoreScheduler;
 import io.epochstore.objectstore.scheduler.StoreSession;
@@ -60,6 +61,7 @@ class UploadPacingTest {
         runNode(node -> {
             node.log.cancel();
             node.scheduler.sleep(Duration.ofSeconds(3));
+            node.session.create("journal", ZEROS.slice(0, 100));
 
             assertThat(node.measurePackMillis(RequestClass.COMPACTION)).isZero();
         });
@@ -105,7 +107,7 @@ class UploadPacingTest {
 
         private void writeLog() {
             while (!log.isCancelled()) {
-                session.create("log", ZEROS.slice(0, 5_000_000));
+                var _ = RequestTag.callDeferrable(() -> session.create("log", ZEROS.slice(0, 5_000_000)));
                 log.sleep(Duration.ofMillis(100));
             }
         }
