@@ -21,7 +21,7 @@ An upload now explains at most 8 MiB, which bounds what one connection can have 
 
 **A regression on the way.** Paced uploads first gave no measurement, so a node might never learn its peers' rate, and then took the queue of its own log for a slow bucket. They now give an upper bound.
 
-SLOW_BUCKET
+**Result.** The maximum of `slow-bucket` fell from 6.4 to 8.0 s to [5.2 to 6.1 s](../experiments/degraded-store.md). The count of wrong verdicts was not measured again on many machines.
 
 **Tests.** In `MonitoredBucketsTest`: `shortDelayOfTheNodeMakesNoSeldomUsedBucketSlow`, `verdictOnOneOfManyBucketsProbesFewOthers`, `workStaysInASlowBucketWhoseLatencyIsNormalAgain`,
 `uploadsThatAccumulateInASlowBucketDoNotHideIt` and `pacedUploadsOfThePeersExplainTheQueueOfALog`.

@@ -13,10 +13,10 @@ overloaded. The simulation is `LimitedLinkTest`, with two seeds.
 
 | Option | Real: seconds whose p99 exceeds 460 ms; highest p99, ms | Simulated p99, ms |
 |---|---|---|
-| No pacing (fd33aaf6) | REAL_BASE | 1,236 (one seed) |
+| No pacing (fd33aaf6) | 9, 19, 16; 590, 1,147, 836 | 1,236 (one seed) |
 | After a queue, each upload gets a duration from a reservation at 1.5 times the log's rate | 16; 836 | 473 (one seed) |
 | After a queue, all share 1.25 times the log's rate, which doubles each minute (69c4c367) | 1; 573 | 332, 363 |
-| **Always, all share 1.25 times the mean of the log or of themselves** | REAL_NEW | 302, 310 |
+| **Always, all share 1.25 times the mean of the log or of themselves** | 0, 2, 0; 387, 504, 395 | 302, 310 |
 
 - **Separate durations** added up: a pack and three smaller chunks overlapped at 48 MB/s, which with the log filled the link. Only one shared rate bounds the peak.
 - **Waiting for a queue** passed every local test, and would not have started on real machines. Its signal, three consecutive log PUTs at twice the median, never occurred in 32 s of
@@ -33,4 +33,5 @@ Not built:
 ## Cost
 
 A checkpoint holds its memory up to 4 s longer, and a move is likelier to abandon one. A checkpoint for which appends or a handoff wait is not paced.
+Without a limited link, the steady p99 did not change, and the CPU time rose by up to 3%, which is within the spread of [three alternating runs](../experiments/degraded-store.md).
 The health of a bucket ignores the latency of a paced upload, so a bucket that has only such an upload in flight is found to hang up to 4 s later.
