@@ -119,15 +119,20 @@ class KafkaRestoreTest {
             StoreUri store = StoreUri.parse(processes.getStoreUri());
             StoreUri restoredStore = store.appendPrefix("restored/");
             String repository = "--repository=" + store.appendPrefix("backups/");
+            List<TopicPartition> emptyPartitions = clients.createTopic("empty", 1, Map.of());
             clients.produceRecords(partitions, 5);
             runCommand("backup", "create", repository, "--store=" + store, "--server=" + clients.bootstrapServers());
             clients.produceRecords(partitions, 5);
+            clients.produceRecords(emptyPartitions, 10);
             try (var consumer = clients.createMember("group", "classic", Map.of());
                     var idle = clients.createMember("idle", "classic", Map.of("auto.offset.reset", "latest"));
+                    var emptied = clients.createMember("emptied", "classic", Map.of());
                     var strict = clients.createConsumer(partitions, Map.of())) {
                 consumer.assign(partitions);
                 assertThat(pollRecords(consumer, 10)).hasSize(10);
                 assertThat(pollRecords(strict, 10)).hasSize(10);
+                emptied.assign(emptyPartitions);
+                assertThat(pollRecords(emptied, 10)).hasSize(10);
                 idle.assign(partitions);
                 assertThat(idle.position(partitions.getFirst())).isEqualTo(10);
 
@@ -140,6 +145,8 @@ class KafkaRestoreTest {
                 clients.produceRecords(partitions, 10);
 
                 assertThat(pollRecords(consumer, 1).getFirst().offset()).isEqualTo(5);
+                clients.produceRecords(emptyPartitions, 15);
+                assertThat(pollRecords(emptied, 1).getFirst().offset()).isZero();
                 // The client keeps no epoch for a position at which it has not read a record.
                 long idleOffset = pollRecords(idle, 1).getFirst().offset();
                 KnownBug.expectFailure(

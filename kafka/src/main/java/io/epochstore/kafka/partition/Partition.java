@@ -101,11 +101,19 @@ public final class Partition {
             Map<Long, AttributeValue> values = scan.attributes().stream()
                     .collect(Collectors.toMap(attribute -> attribute.key().index(), Attribute::value));
             PartitionTail tail = PartitionTail.findIn(values);
+            PartitionOrigins origins = PartitionOrigins.findIn(values);
+            if (origins.origins().isEmpty()
+                    && segment.length() == 0
+                    && segment.fork().isPresent()) {
+                // Consumers may have read records of the previous id, whose origin was lost with them.
+                origins = origins.addLatest(
+                        new PartitionOrigin(segment.fork().get().previousId(), 0, 0));
+            }
             return new State(
                     segment.segmentId(),
                     segment.startOffset(),
                     tail,
-                    PartitionOrigins.findIn(values),
+                    origins,
                     !segment.suspended() && segment.length() == tail.endPosition());
         }
 
@@ -213,11 +221,11 @@ public final class Partition {
     }
 
     /**
-     * Like {@link #checkLeaderEpoch}, for a client whose position is beyond the end. Before the first append after a restore or a repair, it
+     * Like {@link #checkLeaderEpoch}, for a client whose position is beyond the end. Before the first append under a new id, it
      * would otherwise reset its position, and could skip the records that precede that reset.
      */
     public void checkLeaderEpochBeyondEnd(State current, int clientEpoch) {
-        if (current.findOrigin().isEmpty() && !current.origins().origins().isEmpty()) {
+        if (current.findOrigin().isEmpty()) {
             long timeMillis;
             synchronized (this) {
                 timeMillis = loadMillis;
