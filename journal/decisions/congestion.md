@@ -137,3 +137,23 @@ The `burst` scenario was then repeated three times, once for each row, with all 
 
 The logs show two sources of repeated work. Checkpoints and takeovers that wait in the link's queue are evicted as stalled, while their cancelled uploads keep running.
 And each move makes the next owner read the live log back. Neither was isolated. [Later runs](../bugs/bug-backlog-outlasts-burst.md) kept the backlog without either.
+
+## With pacing and one verdict on nodes
+
+These runs have [paced uploads](upload-pacing.md) and a [budget of copies](../bugs/bug-hedges-fill-shared-link.md). All processes shared five cores with other work, and no append failed in any run.
+The script prints until when the unacknowledged bytes and the live logs exceed 25 s of load. An ideal cluster drains `burst` in 35 s.
+
+| Scenario | Controller | Drained after | Highest p99, s | Handoffs |
+|---|---|---|---|---|
+| `burst` on fd33aaf6, without either change | Saturation after 1.4 s | Not measured; the last p99 was 12 s | 62 | 16 |
+| `burst` | The same | Not in 115 s | 52 | 14 |
+| | Overload over a checkpoint period (3b93720b) | Not in 115 s | 53 | 30 |
+| | **No verdict during a shared backlog (88cdb652)** | **58 s; 44 s** | 45; 46 | 15; 2 |
+| `slow-node` | 3b93720b | No backlog | 16 | 21 |
+| `slow-bucket` | Saturation after 1.4 s | No backlog | 25 | 9 |
+| | 88cdb652 | **Not in the 95 s after the fault** | 32 | 29 |
+
+The changes on the node alone did not drain `burst`: the moves decide it.
+
+**`slow-bucket` is open.** The two nodes with the slowest links to that bucket were failed over, since their peers could use it. Two more were then excluded, one for its probes and one for two stalled containers.
+A node carries about 5.7 MB/s, so the load of 18 MB/s needs four of the six, and the others were overloaded in turn. The next thing to try is one limit on the capacity that failovers for a bucket and exclusions may remove together.
