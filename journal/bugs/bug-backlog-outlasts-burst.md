@@ -1,4 +1,4 @@
-# The backlog of a burst lasts, and containers keep moving (open)
+# The backlog of a burst lasts, and containers keep moving
 
 - **Found by** `testing/harness/congested-network burst`, in [a later run](../decisions/congestion.md#a-later-run).
 - **Symptom.** Six nodes can each send 12 MB/s. They are offered 18 MB/s in total, and 63 MB/s for 20 s. Two minutes later, the p99 is still rising, and requests time out.
@@ -38,4 +38,17 @@ which with the cost of a move exceeds their capacity, so they are saturated in t
 | 1.6 | No | No | No. Yes before [a node could be spare during its catch-up](../decisions/measured-capacity.md#relief-waited-for-catch-ups-that-delayed-nothing) |
 
 - **Rejected.** A member counts as saturated only if its throughput is below the mean load. The moves continued at 1.2 with cost 1 and at 1.33 with cost 2. At 1.2 with cost 2 they ended, and a backlog grew without bound.
-- **Test.** `SaturationTest.movesEndAfterABurstOnMembersWithLittleSpareCapacity`, an expected failure. It covers the moves. No test covers the traffic on the links, since the simulations have no bandwidth.
+
+## The fix of the moves
+
+An independent model tester reproduced them on processes, with four equal nodes that can each send 12 MB/s. A node whose link was busy with a pack seemed to have no capacity. The changes are in
+[one-overload-verdict.md](../decisions/one-overload-verdict.md). An ideal system drains 35 s after the burst.
+
+| Rules | Drained after | Moves |
+|---|---|---|
+| 1519fd35 | 60 s, 88 s, and twice not in 155 s | 13 to 59 |
+| One verdict over 15 s | Not in 165 s. Stalls excluded two of the four nodes at once | 44 |
+| A node that waits or queues is not spare, and makes no stall local. A shared queue raises the threshold | 68 and 79 s | 17, 15 |
+| That queue is remembered for a minute | 38 and 43 s | 5, 9 |
+
+**Tests.** `SaturationTest.movesEndAfterABurstOnMembersWithLittleSpareCapacity` and `UnevenFleetTest.equalMembersMoveNothingAfterABurst`. The model has no append memory, so only the runs on processes show the last two changes.

@@ -57,7 +57,7 @@ These came from health that was inferred from traffic, memory that was held duri
 | [Slow catch-ups](bug-slow-catch-ups-keep-permits.md) | Fixed | `TailTest.subscriptionsBehindManyThousandsOfSlowCatchUpsStartWithin30Seconds` |
 | [One principal delays others](bug-principal-delays-others.md) | Fixed | `TailTest.subscriptionStartsOfOneTenantDoNotDelayAnother` |
 | [Saturated node](bug-saturated-node-is-failed-over.md) | Fixed | `SaturatedNodeTest.nodeWithABacklogOfShortTasksKeepsItsContainers` |
-| [Backlog after a burst](bug-backlog-outlasts-burst.md) | **Open** | `SaturationTest.movesEndAfterABurstOnMembersWithLittleSpareCapacity` |
+| [Backlog after a burst](bug-backlog-outlasts-burst.md) | The moves were fixed later | `SaturationTest.movesEndAfterABurstOnMembersWithLittleSpareCapacity` |
 | [Request beyond its timeout](bug-request-outlasts-timeout.md) | Fixed | `FailureIsolationTest.timeoutOfAppendIncludesItsWaitBehindAFullWindow`, `SegmentReadTest.receivedBytesDoNotRestartTheTimeout` |
 | [Slow GET](bug-slow-get-fails-read.md) | Fixed | `SlowResponseTest.largeReadOutlastsOneSlowResponse` |
 | [Dropped large packets](bug-dropped-large-packets-stall-appends.md) | Fixed | `OwnerPathTest.forwardsCallsIfThePathToTheOwnerDropsLargePackets` |

@@ -1,6 +1,6 @@
 # Placement by measured capacity
 
-The current rules are in [cluster.md](../../docs/cluster.md#capacity).
+The current rules are in [cluster.md](../../docs/cluster.md#capacity). [One verdict](one-overload-verdict.md) has since replaced the score and the saturation verdict of this page.
 
 ## Problem
 

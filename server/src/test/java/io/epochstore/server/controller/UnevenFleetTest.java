@@ -76,8 +76,8 @@ class UnevenFleetTest {
     @ValueSource(longs = {1, 2, 3})
     void memberWithCpuStealRegainsNoWeightUntilThatEnds(long seed) {
         FluidCluster cluster = createUnevenFleet(seed);
-        cluster.setAddedDelay(2, 0.2);
-        cluster.setSchedulingDelay(2, Duration.ofMillis(12));
+        cluster.setAddedDelay(2, 0.08);
+        cluster.setSchedulingDelay(2, Duration.ofMillis(8));
         cluster.runForSeconds(60);
 
         for (int second = 0; second < 180; second += 5) {
