@@ -137,11 +137,14 @@ public final class ZombieScenario {
         awaitStalledUploads("log", 3 * logCopyCount);
     }
 
+    /** Counts keys, since a hedged upload has several attempts. */
     private void awaitStalledUploads(String kind, int count) throws InterruptedException {
         awaitStep(
                 count + " stalled " + kind + " uploads",
                 () -> proxy.getStalledUploads().stream()
                                 .filter(upload -> upload.kind().equals(kind))
+                                .map(StoreProxy.Upload::key)
+                                .distinct()
                                 .count()
                         >= count);
     }
