@@ -18,7 +18,9 @@ The changes within a row were not measured separately.
 | **Attributes stay encoded in the live log**, and are charged half; a cheaper prefetch; larger chunks | 600 | 20,000 | 314 | 0.5 |
 | With the pacing of uploads, which arrived meanwhile | 1,280 | 20,000 | 1,720 | 0.75 |
 | Chunks of a publication below the paced size; beside the previous run, on the same cores | 610 | 20,000 | 493 | 0.6 |
-| A merge that has waited is not paced | 370 | 20,000 | 383 | 0.5 |
+| **A merge that has waited is not paced** | 1,800 | 20,000 | 406 | 0.70 |
+
+In the last run no append failed. The slowest took 2.2 s, after compaction had begun in minute 22, and that of another client 1.0 s. The p99.9 was 1.2 s.
 
 ## What was wrong
 
