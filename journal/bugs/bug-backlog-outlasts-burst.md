@@ -51,4 +51,6 @@ An independent model tester reproduced them on processes, with four equal nodes 
 | A node that waits or queues is not spare, and makes no stall local. A shared queue raises the threshold | 68 and 79 s | 17, 15 |
 | That queue is remembered for a minute | 38 and 43 s | 5, 9 |
 
+The thresholds changed once more afterwards, without another run. Before the last two rows, `congested-network burst` still moved containers from second 85 on; it was not repeated for this fix.
+
 **Tests.** `SaturationTest.movesEndAfterABurstOnMembersWithLittleSpareCapacity` and `UnevenFleetTest.equalMembersMoveNothingAfterABurst`. The model has no append memory, so only the runs on processes show the last two changes.

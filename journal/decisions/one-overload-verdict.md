@@ -30,11 +30,19 @@ All runs on processes had 7 cores of a busy machine, and were not alternated str
 
 | `uneven-machines.json`; the fleet's targets are 460, 700 and 6,000 ms | Steady p99 | p99 | Maximum | Moves |
 |---|---:|---:|---:|---:|
-| 1519fd35, with pauses of a constant period | 833 | 1,430 | 5,100 | 31 |
-| 1519fd35 | 1,026 | 1,137 | 3,158 | 48 |
+| 1519fd35 | 950 | 946 | 2,748 | 21 |
+| 1519fd35, with pauses of a constant period* | 833 | 1,430 | 5,100 | 31 |
+| 1519fd35* | 1,026 | 1,137 | 3,158 | 48 |
 | Relief below the limit, failover above 1 s | 449 | 1,275 | 9,257 | 51 |
 | Failover above 500 ms | 440 | 931 | 4,026 | 38 |
 | With the rules for shared backlogs | 453 | 1,022 | 2,808 | 36 |
+| The final rules* | 428 | 632 | 1,746 | 37 |
+| The final rules; invalid, since other work made the emulator late | 1,137 | 1,973 | 13,304 | 45 |
+
+\* One or two slow nodes received SIGHUP and exited, apparently because the benchmark's parent shell exited while they were stopped. Start it with `setsid` if it runs in the background.
+
+In the clean and valid runs, the steady p99 has halved, but the p99 and the maximum have not improved. The final rules have no such run.
+At 12 MB/s, they had one valid run of `gray-failure` (p99 730 ms, maximum 2,580 ms, 20 moves) and one of `slow-bucket` (steady p99 252 ms, maximum 4,735 ms, no verdict). `zone-outage` has no valid run.
 
 Each cell of the next table has the range over four or five seeds.
 
