@@ -38,6 +38,9 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [Catch-ups and shared reads](decisions/shared-reads.md)
 - [Fair shares of a node](decisions/tenant-fairness.md)
 - [Sharing the client's threads and buffer](decisions/client-fairness.md)
+- [The metadata path under attributes](decisions/metadata-path.md)
+- [Pacing background uploads](decisions/upload-pacing.md)
+- [Many prefix subscriptions on one node](decisions/prefix-sessions.md)
 
 ### Years of history
 
@@ -70,6 +73,7 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [Marking, collection and the audit](decisions/garbage-collection.md)
 - [Holds, undo and erasure](decisions/data-protection.md)
 - [Checksums from the node to the reader](decisions/read-checksums.md)
+- [A faster default level](decisions/compression-level.md)
 
 ### Cluster
 
@@ -86,6 +90,8 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [Fewer wrong failovers, and a thousand nodes](decisions/wrong-failovers-and-size.md)
 - [One rule for stalled containers](decisions/stall-rule.md)
 - [Placement by measured capacity](decisions/measured-capacity.md)
+- [One verdict on overloaded nodes](decisions/one-overload-verdict.md)
+- [The cost of an inherited log](decisions/inherited-log.md)
 
 ### CPU and latency
 
@@ -127,6 +133,8 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [Kafka on segments](decisions/kafka.md)
 - [Consumer groups](decisions/kafka-groups.md)
 - [The speed of Kafka producers](decisions/kafka-produce.md)
+- [Many producers on many partitions](decisions/kafka-producer-states.md)
+- [How a running consumer learns of a restore](decisions/kafka-leader-epochs.md)
 
 ### Test methods
 
@@ -147,11 +155,14 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [Where a node's CPU time goes](experiments/cpu-account.md)
 - [Thread handoffs, and a complete account](experiments/thread-handoffs.md)
 - [Where an append's time goes](experiments/latency-account.md)
+- [Derived checksums, and what remains of a node's CPU time](experiments/cpu-remainder.md)
+- [What limits appends on a degraded store](experiments/degraded-store.md)
 
 ### Runs on many machines
 
 - [What broke on 60 machines](experiments/fleet.md)
 - [The vehicles workload on separate machines](experiments/vehicles-on-machines.md)
+- [The tail of appends on uneven machines](experiments/fleet-tail.md)
 
 ### Measurements
 
@@ -185,6 +196,7 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [Review of the checks that changed after d1486607](experiments/changed-checks-review.md)
 - [Checks that changed with format 6](experiments/changed-checks-of-format-6.md)
 - [Review of the checks that changed for version 0.3.0](experiments/changed-checks-0.3.md)
+- [Review of the changed checks since fd33aaf6](experiments/changed-checks-format-10.md)
 
 ### Design reviews
 

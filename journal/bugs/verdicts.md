@@ -4,23 +4,23 @@ One verdict for each fault, limit and gap that the journal, the documents and th
 from the bug files, the tests and the commits; "reproduced in a test" refers to the linked expected failure. "Not tried" means that no attempt to reproduce or fix the entry is
 recorded since that commit. A missing feature is no bug. [Another table](closed-bugs-of-0.2.md) names the tests of the losses and hangs of version 0.2.0.
 
-The [known issues](../../docs/known-issues.md) are the current list of open bugs. This first table has the verdicts of format 9 on the recorded losses and wrong answers, and replaces the rows of the second where they differ.
+The [known issues](../../docs/known-issues.md) are the current list of open bugs. This first table has the verdicts of format 10 on the recorded losses and wrong answers, and replaces the rows of the second where they differ.
 
 | Entry | Verdict |
 |---|---|
 | A lost last commit while ZooKeeper is late or down | [Fixed for one lost object](bug-late-witness-hides-lost-chunk.md). Open for a rollback, with [a fix left to try](claimed-impossible-review.md) |
 | An outdated store with an empty ZooKeeper; a test cluster on a snapshot | [Open](bug-snapshot-at-original-endpoint.md). The claim that no fix exists is refuted, and none is built |
 | The store destroys the only copy | Impossible without a second copy |
-| Another tool's copy lacks appends | The loss is impossible to prevent. [Its silence](bug-restore-discards-epoch-silently.md) is open |
-| A paused node after lost seals and fences | [Fixed while ZooKeeper works](bug-suspension-bypasses-witness.md). Otherwise open, with a fix left to try |
-| Stopped clocks during a fence lease | Open, without a test. The claim that no fix exists is refuted |
+| Another tool's copy lacks appends | The loss is impossible to prevent. [`fsck` reports that it may have happened](bug-restore-discards-epoch-silently.md) |
+| A paused node after lost seals and fences | [Fixed while ZooKeeper works](bug-suspension-bypasses-witness.md). Otherwise [open](bug-paused-owner-without-witness.md), with a design that is not built |
+| Stopped clocks during a fence lease | [Fixed](bug-lease-outlasts-unrevoked-fence.md) by the bucket's time |
 | The only log bucket is lost | [Partly fixed](bug-rejected-log-put-discards-log.md) |
 | Unsafe stores behind a proxy; lifecycle rules of an accepted bucket; MinIO's overwrite after a read error | Not tried |
 | `repair` omits a segment without any trace; a paused owner in a retired bucket; a step of all clocks without a record | Not tried |
 | A lost chunk loses a hold | [Fixed](bug-lost-hold-omits-later-segments.md) |
-| A late DELETE removes a repaired backup chunk; one damaged chunk spoils later backups | [Partly fixed](bug-repository-damage-spoils-later-backups.md) |
+| A late DELETE removes a repaired backup chunk; one damaged chunk spoils later backups | The first is fixed, and the second [partly](bug-repository-damage-spoils-later-backups.md) |
 | Commands that destroy what they should save | Fixed for [restores](bug-restore-removes-restored-bytes.md), [test clusters](bug-test-cluster-replaces-latest-backup.md) and [recoveries](bug-grace-period-ends-during-recovery.md). [Partly](bug-prune-drops-held-or-read-backup.md) for prunes |
-| A Kafka group skips records after a restore with a wrong clock | Fixed for offsets that format 9 has committed |
+| A Kafka group skips records after a restore with a wrong clock | [Fixed](bug-offset-without-lineage-skips-records.md) |
 | A prefix consumer misses a collected segment | [Fixed within the grace period](bug-prefix-consumer-misses-collected-segment.md) |
 | A resend with equal length and checksum, or from a client of 0.2 | Not tried |
 | A deleted segment returns after `repair` | [Fixed for a corrupt block](bug-deleted-segment-returns-suspended.md), open for a lost chunk |
@@ -31,7 +31,7 @@ The [known issues](../../docs/known-issues.md) are the current list of open bugs
 | Retention splits a restored append | [Fixed](bug-retention-splits-restored-append.md) for new copies |
 | A failed change of a topic's retention leaves different limits | [Fixed](../decisions/kafka-catalog-fencing.md) |
 | Needless reports and suspensions; damage that the status omits; a lost checkpoint of format 1 or 2 | Not tried |
-| An append behind a mismatched resend | [Open](bug-api-steps-omit-resend-rule.md); three fixes were rejected by reading |
+| An append behind a mismatched resend | [Fixed for one owner](bug-api-steps-omit-resend-rule.md), and [open across a takeover](bug-mismatch-refusal-ends-at-takeover.md) |
 | Unknown segments after a restore, a retirement and a repair | Not reproduced as a fault. They were probably suspended segments under `lost+found/` |
 
 | Entry | Verdict | Evidence or reason |
@@ -118,9 +118,9 @@ The [known issues](../../docs/known-issues.md) are the current list of open bugs
 | Paused owner delays a takeover by 30 s on MinIO | [Open](bug-minio-lock-delays-takeover.md) | [Two locks no longer add up](bug-minio-locks-add-up.md); one still delays it |
 | Healthy nodes fail over under congestion | [Fixed](bug-congestion-causes-failover.md) | By the [probes](../decisions/active-probes.md) |
 | Slow inbound link, and other late detections | [Fixed](bug-slow-inbound-link.md) | So is [one client's slow path](bug-slow-client-path.md) |
-| Move of a hot container stalls appends for 7 s | [Open](bug-inherited-log-stalls-hot-container.md) | A stall of 1.6 s is reproduced in a test. It is within the bound of 30 s |
-| Small appends time out in the buffer of an overloaded node's client | [Open](bug-small-appends-time-out-in-buffer.md) | Reproduced in a test. A fix refused bursts, and was reverted |
-| The backlog of a burst keeps growing | [Open](bug-backlog-outlasts-burst.md) | A test reproduces only the moves |
+| Move of a hot container stalls appends for 7 s | [Fixed](bug-inherited-log-stalls-hot-container.md) | In a simulation. `hot-container` was not repeated |
+| Small appends time out in the buffer of an overloaded node's client | [Partly fixed](bug-small-appends-time-out-in-buffer.md) | The client follows the container's rate, apart from a first burst |
+| The backlog of a burst keeps growing | [Fixed](bug-backlog-outlasts-burst.md) | Two runs of six nodes drained within twice the ideal time. A bucket that is slow for some nodes remains open |
 | One append of 51 s on an overloaded machine | Open | Not tried |
 | Many silent addresses delay a client's reconnection | [Fixed](bug-silent-addresses-delay-reconnection.md) | |
 | After a restore, two segments were absent until a second repair | [Fixed](bug-repair-drops-restored-bytes.md) | By [repair by proof](../decisions/repair-by-proof.md) |
