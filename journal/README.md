@@ -163,6 +163,7 @@ The journal records why Epochstore is built as it is. An entry describes the cod
 - [What broke on 60 machines](experiments/fleet.md)
 - [The vehicles workload on separate machines](experiments/vehicles-on-machines.md)
 - [The tail of appends on uneven machines](experiments/fleet-tail.md)
+- [Sixty machines: where the time goes](experiments/fleet-time-account.md)
 
 ### Measurements
 

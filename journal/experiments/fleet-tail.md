@@ -39,3 +39,11 @@ The imitation took 60% of four nodes' machines, 40% of two emulators' and 10% of
 
 - **Steal ends the fence leases.** Half of the commits on most nodes waited for a probe, but not on the slowest nodes. The cause was the benchmark: its emulators had no latency until all nodes had started,
   and slow starts let the first epochs open before that. They chose the lease of a fast log, 120 ms, which a PUT outlasts. `bench fleet` now starts its emulators with their profile.
+
+## The same run with the first changes
+
+A build with the paced uploads, the smaller read-back and the first version of the overload verdict repeated the run with imitated steal. Real steal was higher, at a median of 7%, and its epochs had the longer lease.
+The p99 was 500 to 600 ms without a burst, 1,226 at twice the rate, 3,783 at three times, and 790 instead of 2,953 in the 15 s after that. It made 68 moves instead of 25.
+Its longest stall, of 10.6 s, was [one hanging PUT](../bugs/bug-hanging-log-put-gets-no-copy.md) and not a move, which puts the attribution of the earlier stalls to moves in doubt too.
+
+[Sixty machines](fleet-time-account.md) have the final code.
