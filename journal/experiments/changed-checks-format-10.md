@@ -51,7 +51,8 @@ New tests, and changes that only follow a signature, have no entry. No existing 
 ## Changed after this review
 
 `verify zombie` failed in CI, because its three stalled log uploads were one PUT and two hedges, so no slot lay above the seal. It now waits for three distinct keys, which is a stricter precondition.
-Its assertions are unchanged. Only its author has judged that change.
+Its assertions are unchanged. A second model that wrote none of it judged it stricter, by reading.
+It also found `RawKafkaConnection`, `ExtentJoinerTest`, `PartitionClient`, `PartitionReaderTest` and `LogFormatTest` as strict as before.
 
 An independent checker of histories infers from `SEQUENCE_GAP` that a writer's last sequence is at least two below the refused one. The refusal behind a mismatched resend breaks that inference, so the checker
 fails until it exempts a generation that has had `RESEND_MISMATCH`. A model tester matched all 236 such reports of two runs to a preceding mismatch.
