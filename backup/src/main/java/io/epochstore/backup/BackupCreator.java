@@ -15,6 +15,7 @@ import io.epochstore.backup.repository.Repository;
 import io.epochstore.core.format.layout.BucketRecord;
 import io.epochstore.core.format.layout.CorruptObjectException;
 import io.epochstore.core.format.metadata.PinnedVersion;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Parallel;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Adds one backup to a repository. {@code model/backup.pml} models the protocol. One task calls {@link #createBackup}. */
 public final class BackupCreator {
@@ -164,6 +166,7 @@ public final class BackupCreator {
         List<PinnedVersion> versions = lease.pinContainers(repository.listContainerIds());
         List<Integer> addedChunkBuckets;
         int attemptNumber;
+        int sourceNumber;
         try {
             List<ContainerBackup> containers = prepareContainers(lease, versions, work);
             if (sharesLatest
@@ -177,7 +180,7 @@ public final class BackupCreator {
                 return Optional.empty();
             }
             attemptNumber = registration.get().number();
-            repository.recordSourceUris(source.getStoreUris());
+            sourceNumber = repository.getSources().addCandidate(source.getStoreUris());
             BucketRecord buckets = source.readBuckets();
             if (!copyContainers(lease, containers, work, recheck)) {
                 return Optional.empty();
@@ -207,8 +210,18 @@ public final class BackupCreator {
                 manifests.stream()
                         .mapToLong(manifest -> manifest.damagedKeys().size())
                         .sum());
-        return updateUnlessSuperseded(base, catalog -> catalog.addBackup(backup))
-                .map(_ -> backup);
+        if (updateUnlessSuperseded(base, catalog -> catalog.addBackup(backup)).isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            repository.getSources().confirmCandidate(sourceNumber);
+        } catch (ObjectStoreException | CorruptObjectException failure) {
+            LoggerFactory.getLogger(BackupCreator.class)
+                    .warn(
+                            "Until the next backup, a prune also reads the holds of earlier stores: {}",
+                            failure.getMessage());
+        }
+        return Optional.of(backup);
     }
 
     private List<ContainerBackup> prepareContainers(PinLease lease, List<PinnedVersion> versions, Work work) {

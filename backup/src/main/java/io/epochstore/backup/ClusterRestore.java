@@ -44,6 +44,7 @@ import io.epochstore.core.history.NewHistory;
 import io.epochstore.core.recovery.HistoryBoundary;
 import io.epochstore.core.recovery.RecoveredState;
 import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.ObjectStoreException;
 import io.epochstore.objectstore.ProbeObjects;
 import io.epochstore.objectstore.RetryPolicy;
 import io.epochstore.objectstore.scheduler.StoreSession;
@@ -203,10 +204,27 @@ public final class ClusterRestore {
                         buckets.getRecord(),
                         inPlace));
         forEachVersion(pending, version -> copyLostAndFound(version, objects, buckets.getRecord(), inPlace));
+        if (!inPlace) {
+            recordTargetInRepository();
+        }
         List<HistoryReport> reports =
                 mapContainers(pending, container -> commitContainer(container, buckets.getRecord(), inPlace));
         markers.markFinished();
         return new Result(backup, reports);
+    }
+
+    /** Makes a prune apply the holds of the new cluster. A restore must also work with read-only credentials for the repository. */
+    private void recordTargetInRepository() {
+        String uris = String.join(",", cluster.bucketNames());
+        try {
+            var _ = repository.getSources().addCandidate(uris);
+        } catch (ObjectStoreException | CorruptObjectException failure) {
+            LoggerFactory.getLogger(ClusterRestore.class)
+                    .warn(
+                            "Cannot record the new store in the repository, so 'backup prune' needs --store={} to apply its holds: {}",
+                            uris,
+                            failure.getMessage());
+        }
     }
 
     private void verifyEmptyBuckets(boolean inPlace) {

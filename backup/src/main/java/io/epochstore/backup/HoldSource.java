@@ -11,6 +11,7 @@ import io.epochstore.runtime.Environment;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /** The legal holds that a cluster has now, which may be newer than its latest backup. Thread-safe. */
@@ -23,6 +24,14 @@ public interface HoldSource {
 
     /** Returns the keys of the holds of {@code containerId}, or empty if they cannot be read. Blocks. */
     Optional<List<SegmentRule.Key>> findHolds(int containerId);
+
+    /** Returns a source with the holds of both, which is unavailable where either is. */
+    default HoldSource mergeWith(HoldSource other) {
+        return containerId -> findHolds(containerId)
+                .flatMap(holds -> other.findHolds(containerId)
+                        .map(otherHolds -> Stream.concat(holds.stream(), otherHolds.stream())
+                                .toList()));
+    }
 
     /** Returns a source that reads the tables and the live log of the containers that {@code openContainer} returns. */
     static HoldSource ofStore(IntFunction<ContainerStore> openContainer, Environment environment) {

@@ -11,8 +11,13 @@ import io.epochstore.client.AttributeUpdate;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.SegmentInfo;
+import io.epochstore.core.format.layout.KeyListing;
 import io.epochstore.localcluster.LocalCluster;
+import io.epochstore.objectstore.ObjectStore;
+import io.epochstore.objectstore.s3.S3Stores;
 import io.epochstore.objectstore.s3.StoreUri;
+import io.epochstore.runtime.SystemEnvironment;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,6 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -177,6 +183,26 @@ class BackupEndToEndTest {
             assertThat(runCommand(0, "backup", "prune", "--keep-last=1", "--offline", "--dry-run", repository))
                     .contains("Would drop the backups [1]");
             runCommand(0, "hold", "release", "case", server);
+            assertThat(runCommand(0, "backup", "prune", "--keep-last=1", "--dry-run", repository))
+                    .contains("Would drop the backups [1]");
+
+            // The original stays readable, and lacks the hold of the restored cluster.
+            StoreUri restored = root.appendPrefix("restored/");
+            runCommand(0, "restore", repository, "--store=" + restored);
+            cluster.processes().killNodes();
+            cluster.processes().getZooKeeper().restartEmpty();
+            cluster.processes().setNodeStoreUri(restored.toString());
+            cluster.processes().startNodes();
+            runCommand(0, "hold", "set", "case", "--prefix=tru", server);
+            assertThat(runCommand(0, "backup", "prune", "--keep-last=1", repository))
+                    .contains("Dropped the backups []", "under a legal hold");
+
+            cluster.processes().killNodes();
+            try (S3Stores stores =
+                    S3Stores.open(List.of(restored), SystemEnvironment.create(), ByteBufAllocator.DEFAULT, "test")) {
+                ObjectStore bucket = stores.getRetryingBuckets().getFirst();
+                KeyListing.streamKeys(bucket, "").toList().forEach(key -> bucket.delete(List.of(key)));
+            }
             assertThat(runCommand(0, "backup", "prune", "--keep-last=1", repository))
                     .contains("Dropped the backups [1]");
         }

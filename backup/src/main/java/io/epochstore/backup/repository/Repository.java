@@ -74,7 +74,7 @@ public final class Repository {
     private final Environment environment;
     private final Rereader rereader;
     private final NumberedRecords catalogs;
-    private final NumberedRecords sources;
+    private final SourceRecords sources;
 
     /** By generation, since a store that was rolled back reuses keys. */
     private final Map<Integer, BlockCache> blockCaches = new ConcurrentHashMap<>();
@@ -108,7 +108,9 @@ public final class Repository {
         this.environment = environment;
         rereader = Rereader.withBackoff(environment);
         catalogs = new NumberedRecords(bucket, identity.clusterId(), ObjectKind.BACKUP_CATALOG, CATALOG_PREFIX);
-        sources = new NumberedRecords(bucket, identity.clusterId(), ObjectKind.BACKUP_REPOSITORY, SOURCE_PREFIX);
+        sources = new SourceRecords(
+                new NumberedRecords(bucket, identity.clusterId(), ObjectKind.BACKUP_REPOSITORY, SOURCE_PREFIX),
+                rereader);
     }
 
     /** Opens the repository in {@code bucket}, which retries its requests, or returns empty if there is none. */
@@ -271,28 +273,8 @@ public final class Repository {
                 .mapToLong(path -> Long.parseLong(path.group(1)));
     }
 
-    /** Records that backups read the store at {@code uris}, unless the latest record is intact and has them. */
-    public void recordSourceUris(String uris) {
-        try {
-            if (findSourceUris().equals(Optional.of(uris))) {
-                return;
-            }
-        } catch (CorruptObjectException _) {
-            // The next record replaces it.
-        }
-        sources.createIfAbsent(sources.findLatestNumber() + 1, new BinaryWriter().writeString(uris));
-    }
-
-    /** Returns the latest argument of {@link #recordSourceUris}. The commands of format 9 and earlier have recorded none. */
-    public Optional<String> findSourceUris() {
-        int number = sources.findLatestNumber();
-        if (number == 0) {
-            return Optional.empty();
-        }
-        String key = sources.formatKey(number);
-        return Optional.of(rereader.rereadOnFailure(() -> sources.readBody(key)
-                .orElseThrow(() -> CorruptObjectException.forMissingObject(key, "its records are permanent"))
-                .readString()));
+    public SourceRecords getSources() {
+        return sources;
     }
 
     public void createReaderMarker(ReaderMarker marker) {

@@ -2,6 +2,7 @@ package io.epochstore.backup.repository;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.backup.repository.SourceRecords.Source;
 import io.epochstore.core.format.layout.BinaryReader;
 import io.epochstore.core.format.layout.BinaryWriter;
 import io.epochstore.core.format.layout.ClusterRecord;
@@ -83,7 +84,7 @@ class RepositoryFormatTest {
         });
     }
 
-    /** Format 10 has added this record. */
+    /** Format 10 has added this record, and format 11 the tag of a candidate. */
     @Test
     void sourceRecordHasItsGoldenBytes() {
         new Simulation(0).run(environment -> {
@@ -93,10 +94,39 @@ class RepositoryFormatTest {
             var bucket = new InMemoryObjectStore(() -> 0);
             Repository repository = Repository.openOrCreate(
                     bucket, new ClusterRecord(new UUID(1, 2), 8, List.of("bucket")), environment, () -> {});
-            repository.recordSourceUris("s3://a,s3://b");
+            SourceRecords sources = repository.getSources();
+            var _ = bucket.getObjects().put("sources/V1", golden);
+            assertThat(sources.listSources()).containsExactly(new Source("s3://a,s3://b", false));
 
-            assertThat(bucket.getObjects().get("sources/V1")).inHexadecimal().isEqualTo(golden);
-            assertThat(repository.findSourceUris()).contains("s3://a,s3://b");
+            sources.confirmCandidate(sources.addCandidate("s3://c"));
+
+            String envelope = "[0-9a-f]{52}0a736f75726365732f56";
+            assertThat(HexFormat.of().formatHex(bucket.getObjects().get("sources/V2")))
+                    .matches(envelope + "32" + "0673333a2f2f63" + "0100" + "[0-9a-f]{8}");
+            assertThat(HexFormat.of().formatHex(bucket.getObjects().get("sources/V3")))
+                    .matches(envelope + "33" + "0673333a2f2f63" + "[0-9a-f]{8}");
+        });
+    }
+
+    @Test
+    void sourceIsSupersededOnlyByThePublicationOfTheLastCandidate() {
+        new Simulation(0).run(environment -> {
+            SourceRecords sources = Repository.openOrCreate(
+                            new InMemoryObjectStore(() -> 0),
+                            new ClusterRecord(new UUID(1, 2), 8, List.of("bucket")),
+                            environment,
+                            () -> {})
+                    .getSources();
+            sources.confirmCandidate(sources.addCandidate("a"));
+            int failedTakeover = sources.addCandidate("b");
+            assertThat(sources.listSources()).containsExactly(new Source("a", false), new Source("b", true));
+
+            int restored = sources.addCandidate("c");
+            sources.confirmCandidate(failedTakeover);
+            assertThat(sources.listSources()).extracting(Source::uris).containsExactly("a", "b", "c");
+
+            sources.confirmCandidate(restored);
+            assertThat(sources.listSources()).containsExactly(new Source("c", false));
         });
     }
 

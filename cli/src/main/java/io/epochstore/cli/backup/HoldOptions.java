@@ -6,6 +6,12 @@ import io.epochstore.backup.HoldSource;
 import io.epochstore.backup.repository.Repository;
 import io.epochstore.cli.config.StoreOption;
 import io.epochstore.cli.store.ClusterStore;
+import io.epochstore.core.format.layout.KeyListing;
+import io.epochstore.objectstore.ProbeObjects;
+import io.epochstore.objectstore.s3.S3Stores;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -17,7 +23,7 @@ final class HoldOptions implements AutoCloseable {
             names = "--store",
             paramLabel = "URI",
             description =
-                    "Read the current legal holds from these format buckets; by default, from those of the latest backup.")
+                    "Read the current legal holds from these format buckets; by default, from the store of the latest backup and those that were restored since.")
     private @Nullable String storeUris;
 
     @Option(
@@ -25,7 +31,7 @@ final class HoldOptions implements AutoCloseable {
             description = "Do not read the store, and apply only the legal holds of the latest backup.")
     private boolean offline;
 
-    private @Nullable ClusterStore store;
+    private final List<ClusterStore> stores = new ArrayList<>();
 
     void validateOptions() {
         checkArgument(storeUris == null || !offline, "specify at most one of --store and --offline");
@@ -40,30 +46,39 @@ final class HoldOptions implements AutoCloseable {
             return openStore(repository, storeUris);
         }
         try {
-            return repository
-                    .findSourceUris()
-                    .map(uris -> openStore(repository, uris))
-                    .orElse(HoldSource.NONE);
+            return repository.getSources().listSources().stream()
+                    .filter(source -> !source.isCandidate() || !isEmptied(repository, source.uris()))
+                    .map(source -> openStore(repository, source.uris()))
+                    .reduce(HoldSource.NONE, HoldSource::mergeWith);
         } catch (CancellationException failure) {
             throw failure;
         } catch (RuntimeException failure) {
             LoggerFactory.getLogger(HoldOptions.class)
-                    .warn("Cannot read the holds from the store of the latest backup: {}", failure.getMessage());
+                    .warn(
+                            "Cannot read the holds from the store of the latest backup, or from one that was restored since: {}",
+                            failure.getMessage());
             return HoldSource.UNAVAILABLE;
+        }
+    }
+
+    /** The store of a finished test of a restore has no holds. */
+    private static boolean isEmptied(Repository repository, String uris) {
+        try (S3Stores buckets = S3Stores.open(
+                StoreOption.of(uris).parseUris(), repository.getEnvironment(), ByteBufAllocator.DEFAULT, "backup")) {
+            return KeyListing.streamKeys(buckets.getRetryingBuckets().getFirst(), "")
+                    .allMatch(ProbeObjects::isProbeKey);
         }
     }
 
     private HoldSource openStore(Repository repository, String uris) {
         ClusterStore opened = ClusterStore.open(StoreOption.of(uris), "backup");
-        store = opened;
+        stores.add(opened);
         repository.verifyCluster(opened.cluster());
         return HoldSource.ofStore(opened::openContainer, opened.environment());
     }
 
     @Override
     public void close() {
-        if (store != null) {
-            store.close();
-        }
+        stores.forEach(ClusterStore::close);
     }
 }
