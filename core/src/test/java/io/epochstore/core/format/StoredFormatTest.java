@@ -52,7 +52,7 @@ class StoredFormatTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
     void readersDecodeTheGoldenBytes(int formatVersion) {
         var objects = new InMemoryObjectStore();
         objects.getObjects().putAll(ObjectArchive.readObjects(formatVersion, SampleObjects.GOLDEN_FILE));

@@ -33,7 +33,9 @@ class FixtureBucketTest {
         "9, 2, false",
         "9, 2, true",
         "10, 2, false",
-        "10, 2, true"
+        "10, 2, true",
+        "11, 2, false",
+        "11, 2, true"
     })
     void storedBucketIsReadCompactedAndCollected(int formatVersion, int journalSealCount, boolean crashed) {
         runScenario(cluster -> {
