@@ -36,6 +36,8 @@ import io.epochstore.protocol.v1.RuleKey;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -383,6 +385,18 @@ class ProtectionEndToEndTest {
             for (int id = 0; id < RunningCluster.CONTAINER_COUNT; id++) {
                 assertThat(output).contains("\"containerId\":" + id);
             }
+
+            var error = new StringWriter();
+            CompletableFuture<Integer> exitCode = CompletableFuture.supplyAsync(
+                    () -> Main.createCommandLine()
+                            .setOut(new PrintWriter(new StringWriter()))
+                            .setErr(new PrintWriter(error))
+                            .execute("gc", "status", "--timeout=10m", server),
+                    Thread::startVirtualThread);
+            RunningCluster.waitUntil(() -> error.toString().startsWith("Retention is paused in 0 of "));
+            assertThat(exitCode).isNotDone();
+            emulator.clearFaults();
+            assertThat(exitCode.join()).isZero();
         }
     }
 

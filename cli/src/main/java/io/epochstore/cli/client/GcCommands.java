@@ -104,7 +104,10 @@ public final class GcCommands {
     void printStatus(@Mixin ConnectionOptions connection, @Mixin ResultPrinter printer) {
         try (EpochstoreClient client = connection.connectClient()) {
             NavigableMap<Integer, EpochstoreException> failures = new TreeMap<>();
-            Summary summary = summarizeBacklogs(client, failures);
+            ClusterStatus status = client.getAdmin().getClusterStatus().join();
+            // The measurement reads the tables, and so can take the whole timeout.
+            printer.printProgress(formatRetentionState(status));
+            Summary summary = summarizeBacklogs(client, status, failures);
             printer.printResult(summary, formatSummary(summary));
             if (!failures.isEmpty()) {
                 throw new CommandFailedException(
@@ -123,9 +126,19 @@ public final class GcCommands {
         }
     }
 
+    private static String formatRetentionState(ClusterStatus status) {
+        List<ContainerReport> reports = status.topology().getRoutesList().stream()
+                .flatMap(route -> status.findContainerReport(route).stream())
+                .toList();
+        return "Retention is paused in %s of %s containers, and %s do not report"
+                .formatted(
+                        reports.stream().filter(ContainerReport::getRetentionPaused).count(),
+                        status.topology().getContainerCount(),
+                        status.topology().getContainerCount() - reports.size());
+    }
+
     /** Adds the containers whose measurement fails to {@code failures}. */
-    private static Summary summarizeBacklogs(EpochstoreClient client, Map<Integer, EpochstoreException> failures) {
-        ClusterStatus status = client.getAdmin().getClusterStatus().join();
+    private static Summary summarizeBacklogs(EpochstoreClient client, ClusterStatus status, Map<Integer, EpochstoreException> failures) {
         List<Route> routes = status.topology().getRoutesList().stream()
                 .filter(route -> status.findContainerReport(route).isPresent())
                 .sorted(Comparator.comparingInt(Route::getContainerId))

@@ -32,6 +32,13 @@ public final class ResultPrinter {
         checkState(!StandardOutput.hasFailed(output), StandardOutput.FAILURE_MESSAGE);
     }
 
+    /** Prints {@code text} on standard error, for what a command knows long before its result. */
+    public void printProgress(String text) {
+        PrintWriter error = command.commandLine().getErr();
+        error.println(text);
+        error.flush();
+    }
+
     /** Returns all fields of {@code message}. Unlike protobuf's own JSON mapping, it keeps 64-bit integers as numbers. */
     public static Map<String, Object> toFieldMap(Message message) {
         Map<String, Object> fields = new LinkedHashMap<>();
