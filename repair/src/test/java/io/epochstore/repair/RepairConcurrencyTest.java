@@ -136,8 +136,9 @@ class RepairConcurrencyTest {
 
     /** The owner commits between the repair's listing and its fence, and the store accepts a create of an existing key. */
     @ParameterizedTest
-    @CsvSource({"0, /fence/O0, true", "3, /fence/O1, false"})
-    void repairOverwritesNoCommittedSlot(int logBucketCount, String fenceKeyPart, boolean collectsLog) {
+    @CsvSource({"0, /fence/O0, true, false", "3, /fence/O1, false, false", "3, /fence/O1, false, true"})
+    void repairOverwritesNoCommittedSlot(
+            int logBucketCount, String fenceKeyPart, boolean collectsLog, boolean delaysThirdCopy) {
         RepairCluster.runScenario(0, new RepairCluster.Layout(1, logBucketCount), cluster -> {
             Container owner = cluster.startServingNode().container();
             long segmentId = cluster.await(owner.createSegment("truck", RetentionPolicy.KEEP_ALL, 0))
@@ -165,9 +166,12 @@ class RepairConcurrencyTest {
             });
             RepairCluster.RepairProcess repair = cluster.startRepair();
             cluster.await(fenceSent);
-            // The journal is already fenced, so the commit must not need a record for a late third copy.
-            cluster.store.setLatencyModel(_ -> Duration.ofMillis(5));
-            cluster.await(RepairCluster.startAppend(owner, writer.newAppend(generation, 1, "acknowledged")));
+            cluster.store.setLatencyModel(request ->
+                    Duration.ofMillis(delaysThirdCopy && request.key().matches(".*/log/.*\\.b3") ? 200 : 5));
+            CompletableFuture<?> append = RepairCluster.startAppend(owner, writer.newAppend(generation, 1, "appended"));
+            // Two copies commit only with a journal record, and the journal is already fenced.
+            boolean isAcknowledged = cluster.await(append.handle((_, failure) -> failure == null));
+            assertThat(isAcknowledged).as("append is acknowledged").isEqualTo(!delaysThirdCopy);
             if (collectsLog) {
                 cluster.await(owner.collectNow());
             }
@@ -176,7 +180,7 @@ class RepairConcurrencyTest {
             cluster.await(repair.reports());
 
             assertThat(cluster.readText(cluster.startServingNode().container(), segmentId, 0, Long.MAX_VALUE))
-                    .isEqualTo("acknowledged");
+                    .isEqualTo("appended");
             assertThat(overwrittenKeys).isEmpty();
         });
     }

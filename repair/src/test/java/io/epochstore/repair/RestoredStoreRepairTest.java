@@ -11,6 +11,7 @@ import io.epochstore.core.api.SegmentInfo;
 import io.epochstore.core.format.journal.JournalState;
 import io.epochstore.core.format.layout.Checksums;
 import io.epochstore.core.format.layout.Envelope;
+import io.epochstore.core.format.layout.Format;
 import io.epochstore.core.format.layout.LogKey;
 import io.epochstore.core.format.metadata.LostAndFoundRow;
 import io.epochstore.core.format.metadata.MetadataBatch;
@@ -221,6 +222,35 @@ class RestoredStoreRepairTest {
                         .returns(3L, FsckReport.LostAndFoundEntry::startOffset);
             });
         }
+    }
+
+    /** Some of the lost runs have both the intent and the publication of a pack, or precede a snapshot that publishes it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void lossOfTheTablesAndAnyRunOfRestoredJournalRecordsKeepsExactlyTheRestoredBytes(int lostCount) {
+        int appendCount = 6;
+        IntStream.rangeClosed(2, 2 * Format.SNAPSHOT_INTERVAL + 2)
+                .forEach(firstOffset -> RepairTest.runScenario((cluster, fixture) -> {
+                    IntStream.range(0, appendCount).forEach(_ -> appendAndBackUp(fixture, "a"));
+                    Map<String, byte[]> backup = Map.copyOf(cluster.getObjects());
+                    restoreStore(fixture, backup, appendAndBackUp(fixture, "###"));
+                    importConsistentCopy(fixture);
+                    long publicId = getTruck(fixture).segmentId();
+                    fixture.collectGarbage();
+                    fixture.owner.process().kill();
+                    IntStream.range(firstOffset, firstOffset + lostCount)
+                            .mapToObj(offset -> "c3/E1/journal/O" + offset)
+                            .filter(backup::containsKey)
+                            .forEach(cluster.getObjects()::remove);
+                    cluster.getObjects().keySet().removeIf(key -> key.contains("/table/"));
+
+                    fixture.repairOnce();
+                    fixture.adoptAll();
+
+                    assertThat(cluster.readText(fixture.owner.container(), publicId, 0, Long.MAX_VALUE))
+                            .as("from record %s", firstOffset)
+                            .isEqualTo("a".repeat(appendCount));
+                }));
     }
 
     /** Formats 4 and 5 continued a restored store in the same history. The discarded pack is of the restored or the skipped epoch. */

@@ -132,13 +132,16 @@ public final class GcCommands {
                 .toList();
         return "Retention is paused in %s of %s containers, and %s do not report"
                 .formatted(
-                        reports.stream().filter(ContainerReport::getRetentionPaused).count(),
+                        reports.stream()
+                                .filter(ContainerReport::getRetentionPaused)
+                                .count(),
                         status.topology().getContainerCount(),
                         status.topology().getContainerCount() - reports.size());
     }
 
     /** Adds the containers whose measurement fails to {@code failures}. */
-    private static Summary summarizeBacklogs(EpochstoreClient client, ClusterStatus status, Map<Integer, EpochstoreException> failures) {
+    private static Summary summarizeBacklogs(
+            EpochstoreClient client, ClusterStatus status, Map<Integer, EpochstoreException> failures) {
         List<Route> routes = status.topology().getRoutesList().stream()
                 .filter(route -> status.findContainerReport(route).isPresent())
                 .sorted(Comparator.comparingInt(Route::getContainerId))

@@ -99,7 +99,9 @@ record ProtectionClient(RunContext run, RequestRouter router) {
             context.callContainer(container -> container.getRemovals().scrubObjects(token));
         } catch (ContainerException refusal) {
             // The collector has quarantined a slot that follows a lost one.
-            if (refusal.getCode() == ErrorCode.SEGMENT_HELD) {
+            if (refusal.getCode() == ErrorCode.SEGMENT_HELD
+                    && context.callContainer(container -> container.getPins().listPins()).stream()
+                            .anyMatch(pin -> pin.holder().equals("quarantine"))) {
                 return;
             }
             throw refusal;
