@@ -152,6 +152,20 @@ class KafkaAnswersTest {
                 var offsets = new OffsetFetchResponseData(
                         fetcher.receiveResponse(ApiKeys.OFFSET_FETCH, (short) 7), (short) 7);
                 assertThat(Errors.forCode(offsets.errorCode())).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+                // Only an empty list of brokers makes kafka-python repeat the request, and librdkafka would stop after
+                // it.
+                try (var python =
+                        RawKafkaConnection.connect(cluster.getNodeAddresses().getFirst())) {
+                    python.sendBytes(python.encodeRequest(createMetadataQuery("missing"), (short) 9));
+                    assertThat(new MetadataResponseData(
+                                            sendRequest(connection, createMetadataQuery("missing"), 9), (short) 9)
+                                    .brokers())
+                            .hasSize(1);
+                    assertThat(new MetadataResponseData(python.receiveResponse(ApiKeys.METADATA, (short) 9), (short) 9)
+                                    .brokers())
+                            .isEmpty();
+                }
             } finally {
                 emulator.removeFault(faultId);
             }
@@ -243,11 +257,14 @@ class KafkaAnswersTest {
                         .toList();
     }
 
-    private static Errors readTopicError(RawKafkaConnection connection, String name) throws IOException {
-        MetadataRequestData query = new MetadataRequestData()
+    private static MetadataRequestData createMetadataQuery(String name) {
+        return new MetadataRequestData()
                 .setAllowAutoTopicCreation(false)
                 .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(name)));
-        return Errors.forCode(new MetadataResponseData(sendRequest(connection, query, 9), (short) 9)
+    }
+
+    private static Errors readTopicError(RawKafkaConnection connection, String name) throws IOException {
+        return Errors.forCode(new MetadataResponseData(sendRequest(connection, createMetadataQuery(name), 9), (short) 9)
                 .topics()
                 .find(name)
                 .errorCode());

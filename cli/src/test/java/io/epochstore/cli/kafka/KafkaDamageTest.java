@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,13 +42,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -97,7 +92,8 @@ class KafkaDamageTest {
             assertThatThrownBy(producer.send(createRecord(partition, "second"))::get)
                     .cause()
                     .isInstanceOf(PolicyViolationException.class);
-            assertThat(requestEndOffset(connection, partition)).isEqualTo(Errors.KAFKA_STORAGE_ERROR);
+            assertThat(Errors.forCode(connection.requestEndOffset(partition, -1).errorCode()))
+                    .isEqualTo(Errors.KAFKA_STORAGE_ERROR);
         }
     }
 
@@ -174,11 +170,31 @@ class KafkaDamageTest {
     /** The client has repeated the deletion of an absent topic on another connection, and has then created it. */
     @Test
     void delayedDeletionDoesNotDeleteTheFirstTopicOfItsName() throws Exception {
-        try (var delayedConnection = RawKafkaConnection.connect(address)) {
+        String topic = "first" + UUID.randomUUID();
+        try (var delayedConnection = RawKafkaConnection.connect(address);
+                var connection = RawKafkaConnection.connect(address)) {
+            delayedConnection.declareSoftware("librdkafka");
+            assertThat(connection.deleteTopic(topic)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+            assertThat(connection.createTopic(topic)).isEqualTo(Errors.NONE);
+
+            assertThat(delayedConnection.deleteTopic(topic)).isEqualTo(Errors.THROTTLING_QUOTA_EXCEEDED);
+            assertThat(listPartitions(topic)).hasSize(1);
+        }
+    }
+
+    /** The client has given up without a repetition, so no node has seen a deletion before the creation. */
+    @Test
+    void abandonedDeletionDoesNotDeleteTheFirstTopicOfItsName() throws Exception {
+        try (var javaConnection = RawKafkaConnection.connect(address);
+                var otherConnection = RawKafkaConnection.connect(address)) {
+            javaConnection.declareSoftware("apache-kafka-java");
+            otherConnection.declareSoftware("librdkafka");
             String topic = clients.createTopic("first", 1, Map.of()).getFirst().topic();
 
-            var _ = delayedConnection.deleteTopic(topic);
+            assertThat(javaConnection.deleteTopic(topic)).isEqualTo(Errors.NOT_CONTROLLER);
+            assertThat(listPartitions(topic)).hasSize(1);
 
+            var _ = otherConnection.deleteTopic(topic);
             List<SegmentInfo> partitions = listPartitions(topic);
             KnownBug.expectFailure(
                     "bug-kafka-delayed-deletion-deletes-later-topic",
@@ -274,21 +290,6 @@ class KafkaDamageTest {
             stores.getRetryingStore().delete(List.of(key));
         }
         runCommand(0, "repair", "--object", key, store);
-    }
-
-    private static Errors requestEndOffset(RawKafkaConnection connection, TopicPartition partition) throws IOException {
-        short version = ApiKeys.LIST_OFFSETS.oldestVersion();
-        var request = new ListOffsetsRequestData()
-                .setReplicaId(ListOffsetsRequest.CONSUMER_REPLICA_ID)
-                .setTopics(List.of(new ListOffsetsTopic()
-                        .setName(partition.topic())
-                        .setPartitions(List.of(new ListOffsetsPartition()
-                                .setPartitionIndex(partition.partition())
-                                .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP)))));
-        connection.sendBytes(connection.encodeRequest(request, version));
-        var response = new ListOffsetsResponseData(connection.receiveResponse(ApiKeys.LIST_OFFSETS, version), version);
-        return Errors.forCode(
-                response.topics().getFirst().partitions().getFirst().errorCode());
     }
 
     private static List<SegmentInfo> listPartitions(String topic) {

@@ -16,7 +16,9 @@ import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.localcluster.LocalNode;
 import io.epochstore.localcluster.StoreSpec;
+import java.io.EOFException;
 import java.io.IOException;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +38,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterAll;
@@ -210,6 +215,41 @@ class KafkaFailoverTest {
     }
 
     /** With the default {@code reconnect.backoff.ms}, it can reconnect to the paused node each time before it asks another for metadata. */
+    /** After {@code NOT_COORDINATOR}, a consumer of librdkafka would never start, and its admin client would crash. */
+    @Test
+    void otherNodeThanTheCoordinatorDisconnectsLibrdkafkaAtItsOffsetFetch() throws Exception {
+        short version = 7;
+        OffsetFetchRequestData query =
+                new OffsetFetchRequestData().setGroupId("moved").setTopics(null);
+        int refusalCount = 0;
+        while (refusalCount == 0) {
+            for (String address : cluster.getNodeAddresses()) {
+                try (var java = RawKafkaConnection.connect(address);
+                        var librdkafka = RawKafkaConnection.connect(address)) {
+                    java.declareSoftware("apache-kafka-java");
+                    librdkafka.declareSoftware("confluent-kafka-python");
+                    java.sendBytes(java.encodeRequest(query, version));
+                    librdkafka.sendBytes(librdkafka.encodeRequest(query, version));
+                    if (readOffsetFetchError(java, version) == Errors.NOT_COORDINATOR) {
+                        try {
+                            // The container may have moved to this node meanwhile.
+                            assertThat(readOffsetFetchError(librdkafka, version))
+                                    .isNotEqualTo(Errors.NOT_COORDINATOR);
+                        } catch (EOFException | SocketException _) {
+                            refusalCount++;
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    private static Errors readOffsetFetchError(RawKafkaConnection connection, short version) throws IOException {
+        return Errors.forCode(
+                new OffsetFetchResponseData(connection.receiveResponse(ApiKeys.OFFSET_FETCH, version), version)
+                        .errorCode());
+    }
+
     @Test
     void producerOfOnePartitionLeavesAPausedLeaderWithTheSuggestedSettings() throws Exception {
         TopicPartition partition = clients.createTopic("single", 1, Map.of()).getFirst();

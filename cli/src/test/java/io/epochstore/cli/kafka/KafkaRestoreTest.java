@@ -144,6 +144,12 @@ class KafkaRestoreTest {
                 assertThatThrownBy(() -> pollRecords(strict, 1)).isInstanceOf(LogTruncationException.class);
                 clients.produceRecords(partitions, 10);
 
+                try (var connection = RawKafkaConnection.connect(clients.bootstrapServers())) {
+                    // An admin client keeps the epoch of its cached metadata.
+                    var end = connection.requestEndOffset(partitions.getFirst(), /* leaderEpoch= */ 0);
+                    assertThat(end.offset()).isEqualTo(15);
+                    assertThat(end.leaderEpoch()).isEqualTo(-1);
+                }
                 assertThat(pollRecords(consumer, 1).getFirst().offset()).isEqualTo(5);
                 clients.produceRecords(emptyPartitions, 15);
                 assertThat(pollRecords(emptied, 1).getFirst().offset()).isZero();

@@ -249,7 +249,7 @@ class KafkaSecurityTest {
                 "DeleteGroups request=.*audited")) {
             assertThat(log).containsPattern("AuditLog .*principal=\"operator\" .*method=Kafka/" + line);
         }
-        assertThat(log).doesNotContain("manual " + topic + ":0=5");
+        assertThat(log).containsOnlyOnce("manual " + topic + ":0=5");
     }
 
     @Test

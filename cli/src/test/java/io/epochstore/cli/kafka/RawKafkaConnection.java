@@ -21,6 +21,11 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -38,6 +43,7 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.RequestUtils;
 
 /** Sends the requests that no client would, such as a retry of an acknowledged batch. */
@@ -130,6 +136,14 @@ final class RawKafkaConnection implements AutoCloseable {
                         .toList();
     }
 
+    /** States the client's library, as its first request does. */
+    void declareSoftware(String name) throws IOException {
+        short version = 3;
+        sendBytes(encodeRequest(
+                new ApiVersionsRequestData().setClientSoftwareName(name).setClientSoftwareVersion("1"), version));
+        var _ = receiveResponse(ApiKeys.API_VERSIONS, version);
+    }
+
     /** Sends {@code message} in an exchange of SASL PLAIN. */
     Errors authenticate(byte[] message) throws IOException {
         short version = 1;
@@ -171,6 +185,18 @@ final class RawKafkaConnection implements AutoCloseable {
                         .iterator()
                         .next()
                         .errorCode());
+    }
+
+    ListOffsetsPartitionResponse requestEndOffset(TopicPartition partition, int leaderEpoch) throws IOException {
+        var response = (ListOffsetsResponseData) callApi(new ListOffsetsRequestData()
+                .setReplicaId(ListOffsetsRequest.CONSUMER_REPLICA_ID)
+                .setTopics(List.of(new ListOffsetsTopic()
+                        .setName(partition.topic())
+                        .setPartitions(List.of(new ListOffsetsPartition()
+                                .setPartitionIndex(partition.partition())
+                                .setCurrentLeaderEpoch(leaderEpoch)
+                                .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP))))));
+        return response.topics().getFirst().partitions().getFirst();
     }
 
     /** Commits without being a member. */

@@ -8,6 +8,7 @@ import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicCache;
 import io.epochstore.kafka.topic.TopicCatalog;
 import io.epochstore.kafka.topic.TopicConfig;
+import io.epochstore.kafka.wire.ClientLibrary;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.server.security.Permission;
 import io.grpc.Deadline;
@@ -63,6 +64,12 @@ record MetadataHandler(BrokerContext context) {
                                 .setNodeId(broker.id())
                                 .setHost(broker.host())
                                 .setPort(broker.port())));
+        if (request.getLibrary() == ClientLibrary.KAFKA_PYTHON
+                && items.stream().anyMatch(item -> item.answer().errorCode() == Errors.LEADER_NOT_AVAILABLE.code())) {
+            // Its group would assign no partition of that topic for 5 minutes. It repeats a request whose response has
+            // no broker.
+            response.brokers().clear();
+        }
         var operations = new AuthorizedOperations(request);
         if (body.includeClusterAuthorizedOperations()) {
             response.setClusterAuthorizedOperations(operations.encodeForCluster());

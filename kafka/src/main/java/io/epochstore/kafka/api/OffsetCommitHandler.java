@@ -11,7 +11,6 @@ import io.epochstore.kafka.partition.RemotePartitions;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicCache;
 import io.epochstore.kafka.wire.Request;
-import io.epochstore.kafka.wire.Session;
 import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.runtime.Parallel;
 import io.epochstore.server.host.RequestException;
@@ -51,7 +50,6 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
  * read during the commit too: see {@link OffsetCommit}.
  */
 record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess access) {
-    private static final Duration MAX_PERIODIC_COMMIT_INTERVAL = Duration.ofMinutes(1);
 
     /** Bounds how long an unavailable partition delays the acknowledgement of a commit. */
     private static final Duration LINEAGE_TIMEOUT = Duration.ofSeconds(2);
@@ -207,29 +205,21 @@ record OffsetCommitHandler(BrokerContext context, Request request, GroupAccess a
     private CompletableFuture<OffsetCommitResponseData> startCommit(
             OffsetCommit commit, Group group, MemberContext member, OffsetCommitRequestData body) {
         Supplier<CompletableFuture<OffsetCommitResponseData>> store = () -> commit.storeOffsets(group, member, body);
-        return isReset(group, body) ? request.startAudited(describeOffsets(body), store) : store.get();
+        return isChangeWithoutMembership(group, body)
+                ? request.startAudited(describeOffsets(body), store)
+                : store.get();
     }
 
-    /**
-     * A reset is a commit from outside the group. So are those of a consumer that assigns its own partitions, which differ only in that they
-     * recur on one connection and lower no offset.
-     */
-    private boolean isReset(Group group, OffsetCommitRequestData body) {
-        if (body.generationIdOrMemberEpoch() >= 0) {
-            return false;
-        }
-        long nowNanos = context.environment().clock().nanoTime();
-        Session.Commit previous =
-                request.getSession().lastCommit().getAndSet(new Session.Commit(body.groupId(), nowNanos));
-        return previous == null
-                || !previous.groupId().equals(body.groupId())
-                || nowNanos - previous.timeNanos() > MAX_PERIODIC_COMMIT_INTERVAL.toNanos()
-                || body.topics().stream()
+    /** A reset of offsets is such a commit. So is the progress of a consumer that assigns its own partitions, which sends the same request. */
+    private static boolean isChangeWithoutMembership(Group group, OffsetCommitRequestData body) {
+        return body.generationIdOrMemberEpoch() < 0
+                && body.topics().stream()
                         .anyMatch(topic -> topic.partitions().stream()
                                 .anyMatch(partition -> group.findOffset(
                                                 new TopicPartition(topic.name(), partition.partitionIndex()))
-                                        .filter(stored -> stored.offset() > partition.committedOffset())
-                                        .isPresent()));
+                                        .filter(stored -> stored.offset() == partition.committedOffset()
+                                                && stored.topicId().equals(topic.topicId()))
+                                        .isEmpty()));
     }
 
     private static String describeOffsets(OffsetCommitRequestData body) {

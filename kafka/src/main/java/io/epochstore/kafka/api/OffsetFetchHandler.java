@@ -11,6 +11,8 @@ import io.epochstore.kafka.group.GroupNames;
 import io.epochstore.kafka.partition.RemotePartitions;
 import io.epochstore.kafka.topic.Topic;
 import io.epochstore.kafka.topic.TopicCache;
+import io.epochstore.kafka.wire.ClientLibrary;
+import io.epochstore.kafka.wire.ProtocolViolationException;
 import io.epochstore.kafka.wire.Request;
 import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.server.security.Permission;
@@ -66,13 +68,23 @@ record OffsetFetchHandler(BrokerContext context, Request request, GroupAccess ac
                 .data();
     }
 
-    /** librdkafka does not repeat this request after the other errors of a coordinator, and its consumer then never starts. */
+    /**
+     * librdkafka repeats this request only after {@code COORDINATOR_LOAD_IN_PROGRESS} or a disconnection, and finds another coordinator only
+     * after the latter. After the other errors of a coordinator, its consumer never starts, and its admin client crashes.
+     */
     private Errors mapFailure(String groupId, RuntimeException failure) {
         Errors error = access.mapFailure(failure).error();
-        boolean isTemporary = error.exception() instanceof RetriableException;
-        return isTemporary && !context.cluster().isAssignedToPeer(GroupNames.getSegmentName(groupId))
-                ? Errors.COORDINATOR_LOAD_IN_PROGRESS
-                : error;
+        if (!(error.exception() instanceof RetriableException)) {
+            return error;
+        }
+        if (!context.cluster().isAssignedToPeer(GroupNames.getSegmentName(groupId))) {
+            return Errors.COORDINATOR_LOAD_IN_PROGRESS;
+        }
+        if (request.getLibrary() == ClientLibrary.LIBRDKAFKA) {
+            throw new ProtocolViolationException(
+                    "librdkafka has sent OffsetFetch for a group that another node coordinates");
+        }
+        return error;
     }
 
     private List<OffsetFetchRequestGroup> listQueries(OffsetFetchRequestData body) {

@@ -18,9 +18,6 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
-import org.apache.kafka.common.errors.NotControllerException;
-import org.apache.kafka.common.errors.ThrottlingQuotaExceededException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -52,10 +49,6 @@ record TopicAdminHandler(BrokerContext context) {
 
     private static final Duration CONFIG_TIMEOUT = Duration.ofSeconds(25);
 
-    // The first versions of DeleteTopics and CreatePartitions that have THROTTLING_QUOTA_EXCEEDED.
-    private static final short DELETION_QUOTA_VERSION = 5;
-    private static final short GROWTH_QUOTA_VERSION = 3;
-
     private static final byte TOPIC_RESOURCE = 2;
     private static final byte TOPIC_SOURCE = 1;
     private static final byte DEFAULT_SOURCE = 5;
@@ -85,16 +78,20 @@ record TopicAdminHandler(BrokerContext context) {
     DeleteTopicsResponseData deleteTopics(Request request) {
         DeleteTopicsRequestData body = request.parseBody(DeleteTopicsRequestData::new);
         Deadline deadline = subtractPause(createDeadline(body.timeoutMs()));
+        Set<String> names = ImmutableSet.copyOf(body.topicNames());
+        DelayedRequestGuard guard = DelayedRequestGuard.forDeletion(context, request, deadline, names.size());
+        boolean needsRepetition = guard.needsRepetition(names);
         var response = new DeleteTopicsResponseData();
-        response.responses().addAll(context.mapInParallel(request, ImmutableSet.copyOf(body.topicNames()), name -> {
-            ApiError error = runChange(
-                    request,
-                    Permission.ADMINISTER,
-                    name,
-                    name,
-                    /* validateOnly= */ false,
-                    () -> context.catalog()
-                            .deleteTopic(name, deadline, () -> checkStillRequested(request, name, deadline)));
+        response.responses().addAll(context.mapInParallel(request, names, name -> {
+            ApiError error = needsRepetition
+                    ? new ApiError(Errors.NOT_CONTROLLER, "a topic may be later than the request; repeat it")
+                    : runChange(
+                            request,
+                            Permission.ADMINISTER,
+                            name,
+                            name,
+                            /* validateOnly= */ false,
+                            () -> context.catalog().deleteTopic(name, deadline, () -> guard.checkStillRequested(name)));
             return new DeleteTopicsResponseData.DeletableTopicResult()
                     .setName(name)
                     .setErrorCode(error.error().code())
@@ -221,7 +218,11 @@ record TopicAdminHandler(BrokerContext context) {
         if (!validateOnly) {
             context.catalog()
                     .addPartitions(
-                            topic, query.count(), deadline, () -> checkStillRequested(request, query.name(), deadline));
+                            topic,
+                            query.count(),
+                            deadline,
+                            () -> DelayedRequestGuard.forChange(context, request, deadline)
+                                    .checkStillRequested(query.name()));
         }
     }
 
@@ -241,7 +242,12 @@ record TopicAdminHandler(BrokerContext context) {
             var _ = change.apply(topic.config());
             if (!validateOnly) {
                 context.catalog()
-                        .changeConfig(topic, change, deadline, () -> checkStillRequested(request, name, deadline));
+                        .changeConfig(
+                                topic,
+                                change,
+                                deadline,
+                                () -> DelayedRequestGuard.forChange(context, request, deadline)
+                                        .checkStillRequested(name));
             }
         });
     }
@@ -303,34 +309,7 @@ record TopicAdminHandler(BrokerContext context) {
         }
     }
 
-    /**
-     * A request names its topic only by name, so it must not apply after its client has given up: the name may belong to another topic by then.
-     * It has no send time either, and the network may have delayed it since the previous response. If the name has passed to another topic
-     * since, only a repetition shows that the client still waits.
-     */
-    private void checkStillRequested(Request request, String name, Deadline deadline) {
-        if (context.catalog().isNameReusedSince(name, request.getPreviousResponseNanos(), deadline)) {
-            throw newRepetitionDemand(
-                    request,
-                    "topic '%s' was deleted and created again since the previous request of this connection; repeat the request"
-                            .formatted(name));
-        }
-        if (request.getDisconnection().isDone()) {
-            throw new TimeoutException("the client has closed its connection");
-        }
-    }
-
-    /** Returns the failure after which clients repeat {@code request}, if possible only for the failed topic. */
-    private static RuntimeException newRepetitionDemand(Request request, String message) {
-        boolean hasQuotaError = switch (request.getApi()) {
-            case DELETE_TOPICS -> request.getVersion() >= DELETION_QUOTA_VERSION;
-            case CREATE_PARTITIONS -> request.getVersion() >= GROWTH_QUOTA_VERSION;
-            default -> false;
-        };
-        return hasQuotaError ? new ThrottlingQuotaExceededException(message) : new NotControllerException(message);
-    }
-
-    /** For the same reason, the time that a request may have waited for a paused node counts toward its timeout. */
+    /** The time that a request may have waited for a paused node counts toward its timeout, since its client may have given up. */
     private Deadline subtractPause(Deadline deadline) {
         return deadline.offset(-context.pauses().getRecentPause().toNanos(), TimeUnit.NANOSECONDS);
     }

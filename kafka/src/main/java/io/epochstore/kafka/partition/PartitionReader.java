@@ -10,6 +10,7 @@ import io.epochstore.core.api.Limits;
 import io.epochstore.kafka.batch.BatchView;
 import io.epochstore.kafka.batch.ChargedMemory;
 import io.epochstore.kafka.batch.RecordScanner;
+import io.epochstore.kafka.topic.LeaderEpochs;
 import io.epochstore.runtime.Scheduler;
 import io.grpc.Deadline;
 import io.netty.buffer.ByteBuf;
@@ -102,11 +103,14 @@ public final class PartitionReader {
                                 .map(location -> findRecordByTime(state, location, timestamp)));
     }
 
-    /** Returns the epoch of an {@code offset} that this reader has found. Throws as {@link Partition#checkLeaderEpoch} does. */
+    /**
+     * Returns the epoch of an {@code offset} that this reader has found, or {@link LeaderEpochs#NONE} if that exceeds {@code clientEpoch}: the
+     * Java client would ignore all metadata with a lower one. It fences no client, since an admin client would not refresh its metadata.
+     */
     public int findEpoch(long offset, int clientEpoch) {
-        return partition
-                .checkLeaderEpoch(container.getRecentState(), clientEpoch)
-                .findEpoch(offset);
+        int epoch =
+                PartitionEpochs.ofOrigins(container.getRecentState().origins()).findEpoch(offset);
+        return epoch <= clientEpoch ? epoch : LeaderEpochs.NONE;
     }
 
     /** Throws as {@link Partition#checkLeaderEpoch} does. While the partition's end is unproved, its current epoch excludes no offset. */

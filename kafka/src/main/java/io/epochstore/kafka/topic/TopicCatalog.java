@@ -4,7 +4,6 @@ import io.epochstore.core.api.KafkaSegments;
 import io.epochstore.kafka.topic.PartitionSegments.Change;
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.RetentionLimits;
-import io.epochstore.runtime.Clock;
 import io.epochstore.runtime.Environment;
 import io.epochstore.runtime.Futures;
 import io.epochstore.server.host.RequestException;
@@ -41,6 +40,7 @@ public final class TopicCatalog {
     private final NodeSegmentAccess segments;
     private final CatalogEntries entries;
     private final PartitionSegments partitions;
+    private final TopicAges ages;
     private final Environment environment;
     private final Set<Long> runningDeletions = ConcurrentHashMap.newKeySet();
 
@@ -48,6 +48,7 @@ public final class TopicCatalog {
         this.segments = segments;
         this.entries = new CatalogEntries(segments, environment.clock());
         this.partitions = new PartitionSegments(segments, entries, environment.scheduler());
+        this.ages = new TopicAges(entries, environment.clock());
         this.environment = environment;
     }
 
@@ -85,6 +86,7 @@ public final class TopicCatalog {
                     ? Optional.of(topic)
                     : entries.readEntry(name, deadline);
             if (previous.filter(entry -> entry.serial() == topic.serial()).isPresent()) {
+                ages.recordExistence(topic);
                 partitions.reconcileSegments(topic, topic.listPartitionIndexes(), Change.ADDED_PARTITIONS, deadline);
                 return topic;
             }
@@ -94,7 +96,24 @@ public final class TopicCatalog {
 
     /** Changes nothing if a partition is held or suspended. If one becomes so meanwhile, the deleted topic stays {@code DELETING}. */
     public void deleteTopic(String name, Deadline deadline, Runnable checkRequest) {
-        Topic original = requireTopic(name, deadline);
+        Optional<Topic> entry = entries.readEntry(name, deadline);
+        if (entry.isEmpty()) {
+            // A delayed copy of this request may follow the creation of the topic, which must then count as a reuse of
+            // the name.
+            var placeholder = new Topic(
+                    name,
+                    environment.random().nextLong(),
+                    Topic.State.DELETED,
+                    /* partitionCount= */ 1,
+                    TopicConfig.DEFAULT,
+                    /* configVersion= */ 0,
+                    findOrCreateCatalog(deadline));
+            if (entries.replaceEntry(Optional.empty(), placeholder, deadline)) {
+                throw newUnknownTopic(name);
+            }
+        }
+        Topic original = entry.filter(found -> found.isActive() && found.name().equals(name))
+                .orElseGet(() -> requireTopic(name, deadline));
         Topic topic = original;
         while (original.isContinuedBy(topic)) {
             partitions.prepareDeletion(topic, deadline);
@@ -154,18 +173,8 @@ public final class TopicCatalog {
         }
     }
 
-    /**
-     * Returns whether a topic has been created or recovered as {@code name} after the deletion of one with that name: since {@code startNanos},
-     * or ever if that is empty. A time that is ahead of this node's clock does not count.
-     */
-    public boolean isNameReusedSince(String name, OptionalLong startNanos, Deadline deadline) {
-        Clock clock = environment.clock();
-        long startMillis = startNanos.isEmpty()
-                ? Long.MIN_VALUE
-                : clock.currentTimeMillis() - TimeUnit.NANOSECONDS.toMillis(clock.nanoTime() - startNanos.getAsLong());
-        return entries.readReuseTimeMillis(name, deadline)
-                .filter(timeMillis -> timeMillis > startMillis && timeMillis <= clock.currentTimeMillis())
-                .isPresent();
+    public TopicAges getAges() {
+        return ages;
     }
 
     /** Creates the missing segments of the partitions {@code indexes}, and corrects their limits. */

@@ -9,6 +9,7 @@ import io.epochstore.server.security.Permission;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Optional;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -35,6 +36,7 @@ final class Handshake {
     private final ExtensionConnection connection;
     private State state = State.INITIAL;
     private @Nullable Caller caller;
+    private ClientLibrary library = ClientLibrary.KAFKA_PYTHON;
 
     Handshake(ExtensionConnection connection) {
         this.connection = connection;
@@ -66,13 +68,21 @@ final class Handshake {
             case SASL_HANDSHAKE ->
                 selectMechanism(prefix.parseBody(reader, SaslHandshakeRequestData::new), prefix.version());
             case SASL_AUTHENTICATE -> authenticateToken(prefix.parseBody(reader, SaslAuthenticateRequestData::new));
-            default ->
-                SupportedApi.describeVersions()
-                        .setErrorCode((prefix.api().supportsVersion(prefix.version())
-                                        ? Errors.NONE
-                                        : Errors.UNSUPPORTED_VERSION)
-                                .code());
+            default -> describeVersions(prefix, reader);
         };
+    }
+
+    ClientLibrary getLibrary() {
+        return library;
+    }
+
+    private ApiMessage describeVersions(RequestPrefix prefix, RequestReader reader) {
+        if (!prefix.api().supportsVersion(prefix.version())) {
+            return SupportedApi.describeVersions().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
+        }
+        library = ClientLibrary.fromSoftwareName(
+                prefix.parseBody(reader, ApiVersionsRequestData::new).clientSoftwareName());
+        return SupportedApi.describeVersions();
     }
 
     /** A node without TLS offers no mechanism, so that no client sends it a token. */

@@ -41,7 +41,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -279,7 +278,6 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
                 new ProduceWindow(),
                 services.appends().credits().openAccount(memory.getTenant()),
                 connection.openAuditLog(caller),
-                new AtomicReference<>(),
                 methodName -> connection.recordDenial(caller, methodName));
         stallMonitor = new StallMonitor(
                 session.requests().account(), () -> assembler.getMissingBytes() > 0, channel.eventLoop());
@@ -293,7 +291,12 @@ public final class KafkaConnection extends ChannelInboundHandlerAdapter {
         Exchange exchange = frame.prefix().api().isHandshake()
                 ? answerHandshake(frame)
                 : submitRequest(
-                        new Request(frame.prefix(), frame.bytes(), requireNonNull(session), lastResponseNanos),
+                        new Request(
+                                frame.prefix(),
+                                frame.bytes(),
+                                requireNonNull(session),
+                                handshake.getLibrary(),
+                                lastResponseNanos),
                         frame.prefix());
         unansweredCount++;
         unwritten.addLast(exchange);

@@ -32,6 +32,7 @@ public final class Request {
     private final RequestPrefix prefix;
     private final Session session;
     private final ByteBuf frame;
+    private final ClientLibrary library;
     private final OptionalLong previousResponseNanos;
     private final CompletableFuture<Void> abortion = new CompletableFuture<>();
     private final CompletableFuture<Void> disconnection = new CompletableFuture<>();
@@ -49,7 +50,13 @@ public final class Request {
     private long chargedHeapBytes;
 
     /** Takes ownership of {@code frame}, which is charged to the session's requests. */
-    Request(RequestPrefix prefix, ByteBuf frame, Session session, OptionalLong previousResponseNanos) {
+    Request(
+            RequestPrefix prefix,
+            ByteBuf frame,
+            Session session,
+            ClientLibrary library,
+            OptionalLong previousResponseNanos) {
+        this.library = library;
         this.previousResponseNanos = previousResponseNanos;
         this.prefix = prefix;
         this.frame = frame;
@@ -73,6 +80,10 @@ public final class Request {
     /** Returns when the connection had last sent a response at the arrival of this request. */
     public OptionalLong getPreviousResponseNanos() {
         return previousResponseNanos;
+    }
+
+    public ClientLibrary getLibrary() {
+        return library;
     }
 
     public Session getSession() {

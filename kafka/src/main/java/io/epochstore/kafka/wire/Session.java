@@ -11,10 +11,8 @@ import io.epochstore.server.memory.CallMemory;
 import io.epochstore.server.memory.EvictingBudget;
 import io.epochstore.server.security.Caller;
 import java.net.InetAddress;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The caller of an authenticated connection, and its accounts in the node's budgets.
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param responses for encoded responses other than records
  * @param deliveries for stored records
  * @param waitingHeap for the heap of requests whose duration the client decides. Its charges leave room for other clients
- * @param lastCommit the latest offset commit without a membership
  * @param denialRecorder counts and logs a refusal of the named request
  */
 public record Session(
@@ -40,9 +37,7 @@ public record Session(
         ProduceWindow produceWindow,
         AppendCredits.Account appendAccount,
         AuditLog auditLog,
-        AtomicReference<@Nullable Commit> lastCommit,
         Consumer<String> denialRecorder) {
-    public record Commit(String groupId, long timeNanos) {}
 
     public String getTenant() {
         return memory.getTenant();

@@ -22,6 +22,7 @@ import io.epochstore.kafka.partition.SegmentAppender;
 import io.epochstore.kafka.topic.SimulatedSegmentAccess.Transport;
 import io.epochstore.kafka.topic.SimulatedTopics.Node;
 import io.epochstore.kafka.topic.TopicRecovery.Result;
+import io.epochstore.runtime.Clock;
 import io.epochstore.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +51,37 @@ class TopicCatalogTest {
     private static final TopicConfig LIMITED = TopicConfig.DEFAULT.withSetting("retention.bytes", "1");
     private static final Duration MONITOR_WAIT = Duration.ofMinutes(3);
     private static final byte[] VALUE = new byte[20];
+
+    @Test
+    void reuseOfANameIsDetectedByANodeWhoseClockIsBehind() {
+        runScenario((cluster, node) -> {
+            Clock clock = cluster.environment.clock();
+            var lateClock = new Clock() {
+                @Override
+                public long nanoTime() {
+                    return clock.nanoTime();
+                }
+
+                @Override
+                public long currentTimeMillis() {
+                    return clock.currentTimeMillis() - Duration.ofHours(1).toMillis();
+                }
+            };
+            var ages = new TopicAges(node.catalog.getEntries(), lateClock);
+            OptionalLong sendNanos = OptionalLong.of(clock.nanoTime());
+            var _ = createTopic(node, NAME, TopicConfig.DEFAULT);
+            deleteTopic(node);
+            var _ = createTopic(node, NAME, TopicConfig.DEFAULT);
+
+            assertThat(ages.mayBeLaterReuse(NAME, sendNanos, NO_DEADLINE)).isTrue();
+            assertThat(ages.mayBeLaterReuse(NAME, sendNanos, NO_DEADLINE))
+                    .as("a second delayed copy")
+                    .isTrue();
+            assertThat(ages.mayBeLaterReuse(NAME, OptionalLong.of(clock.nanoTime()), NO_DEADLINE))
+                    .as("the repetition")
+                    .isFalse();
+        });
+    }
 
     @Test
     void pausedDeletionSparesTheRecoveredTopic() {
