@@ -1,5 +1,8 @@
 package io.epochstore.testcommands;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.epochstore.verifier.recorder.Features;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.verifier.check.CheckReport;
@@ -13,13 +16,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A short run of the independent check. It is in this module because the cluster's processes need the commands. */
 class IndependentCheckTest {
-    @Test
-    void guaranteesHoldUnderFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-        Path historyPath = FaultScenario.recordHistory(directory, 1, 6, Duration.ofSeconds(20));
+    @ParameterizedTest
+    @EnumSource(names = {"WITHOUT_UNDO", "ALL"})
+    void guaranteesHoldUnderFaults(Features features, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        Path historyPath = FaultScenario.recordHistory(directory, 1, 6, Duration.ofSeconds(20), features);
 
         CheckReport report = CheckReport.checkCalls(HistoryFile.readCalls(historyPath), Duration.ofSeconds(90));
 
         assertThat(report.violations()).as("violations in %s", historyPath).isEmpty();
-        assertThat(report.callCounts()).containsKeys("Append Offset", "Append NOT_OWNER", "Read Data", "Tail Data");
+        assertThat(report.callCounts()).containsKeys("Append Offset", "Append NOT_OWNER", "Read Data", "Tail Data", "FollowPrefix Data", "ScanAttributes Attributes", "Delete SEGMENT_HELD", "SearchObjects PayloadIds");
+        assertThat(report.callCounts().containsKey("Recover Copy")).isEqualTo(features == Features.ALL);
     }
 }

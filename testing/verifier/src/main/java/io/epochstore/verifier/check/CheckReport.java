@@ -37,6 +37,11 @@ public record CheckReport(
                 new TruncationIsExact(),
                 new PausedRetentionRemovesNothing(),
                 new TimeLookupsSkipNothing(),
+                new AttributesMatchAppends(),
+                new PrefixDeliversEachByteOnce(),
+                new HoldsPreventRemovals(),
+                new UndoRestoresRemovedBytes(),
+                new ErasureLeavesNothing(),
                 new ErrorsHaveCauses())) {
             String name = guarantee.getClass().getSimpleName();
             guarantee.checkHistory(

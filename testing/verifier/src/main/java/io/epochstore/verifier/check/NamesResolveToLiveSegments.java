@@ -14,30 +14,24 @@ import java.util.stream.Stream;
 final class NamesResolveToLiveSegments implements Guarantee {
     @Override
     public void checkHistory(RecordedHistory history, Consumer<String> violations) {
-        Map<Request, List<Call>> callsByRequest =
-                history.calls().stream().collect(Collectors.groupingBy(Call::request));
         for (SegmentHistory segment : history.segments()) {
             Call creation = segment.findFirstDescription();
             String name = segment.findName();
             long deletionMicros = segment.findEarliestEffectMicros(Request.Delete.class);
             Stream.of(new Request.Create(name), new Request.Lookup(name), new Request.ListSegments())
-                    .flatMap(request -> callsByRequest.getOrDefault(request, List.of()).stream())
+                    .flatMap(request -> history.findCalls(request).stream())
                     .filter(call -> call.startMicros() > creation.endMicros() && call.endMicros() < deletionMicros)
                     .filter(call -> omitsSegment(call, segment.segmentId))
                     .forEach(call ->
                             violations.accept("segment %s existed throughout %s".formatted(segment.segmentId, call)));
             checkListingsAfterDeletion(
-                    segment, callsByRequest.getOrDefault(new Request.ListSegments(), List.of()), violations);
+                    segment, history.findCalls(new Request.ListSegments()), violations);
         }
     }
 
     private static void checkListingsAfterDeletion(
             SegmentHistory segment, List<Call> listings, Consumer<String> violations) {
-        long deletedMicros = segment.calls.stream()
-                .filter(SealsAndDeletionsAreFinal::observesDeletion)
-                .mapToLong(Call::endMicros)
-                .min()
-                .orElse(Long.MAX_VALUE);
+        long deletedMicros = SealsAndDeletionsAreFinal.findObservedDeletionMicros(segment);
         listings.stream()
                 .filter(call -> call.startMicros() > deletedMicros
                         && call.hasSucceeded()

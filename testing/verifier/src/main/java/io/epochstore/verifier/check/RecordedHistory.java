@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** All calls in the order of their start times, and their partition by segment id. */
-record RecordedHistory(List<Call> calls, List<SegmentHistory> segments) {
+/** All calls in the order of their start times, and their partitions by segment id and by request. */
+record RecordedHistory(List<Call> calls, List<SegmentHistory> segments, Map<Request, List<Call>> callsByRequest) {
     static RecordedHistory of(List<Call> unorderedCalls) {
         List<Call> calls = unorderedCalls.stream()
                 .sorted(Comparator.comparingLong(Call::startMicros))
@@ -18,7 +18,11 @@ record RecordedHistory(List<Call> calls, List<SegmentHistory> segments) {
                 .filter(call -> call.segmentId() != Call.NO_SEGMENT)
                 .collect(Collectors.groupingBy(Call::segmentId));
         return new RecordedHistory(
-                calls, callsBySegment.values().stream().map(SegmentHistory::new).toList());
+                calls, callsBySegment.values().stream().map(SegmentHistory::new).toList(), calls.stream().collect(Collectors.groupingBy(Call::request)));
+    }
+
+    List<Call> findCalls(Request request) {
+        return callsByRequest.getOrDefault(request, List.of());
     }
 
     List<Call> findFaults(FaultKind... kinds) {

@@ -40,7 +40,16 @@ final class SealsAndDeletionsAreFinal implements SegmentGuarantee {
         };
     }
 
-    static boolean observesDeletion(Call call) {
+    /** Returns when a call first proved the deletion of {@code segment}, or the maximum value. */
+    static long findObservedDeletionMicros(SegmentHistory segment) {
+        return segment.calls.stream()
+                .filter(SealsAndDeletionsAreFinal::observesDeletion)
+                .mapToLong(Call::endMicros)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private static boolean observesDeletion(Call call) {
         return call.wasRefusedWith(ErrorReason.SEGMENT_NOT_FOUND)
                 || (call.request() instanceof Request.Delete && call.hasSucceeded());
     }

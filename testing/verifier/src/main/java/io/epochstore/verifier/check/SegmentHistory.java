@@ -56,18 +56,21 @@ final class SegmentHistory {
 
     /** Returns the appends that {@code call} acknowledged or read. Omits fragments that no attempt explains. */
     List<AppliedAppend> locateAppends(Call call) {
-        List<AppliedAppend> located = new ArrayList<>();
         if (call.request() instanceof Request.Append append && call.result() instanceof Result.Offset(long offset)) {
-            located.add(new AppliedAppend(
+            return List.of(new AppliedAppend(
                     offset, findFirstAttempt(append.payload().id()).orElseThrow()));
-        } else if (call.result() instanceof Result.Data data) {
-            long offset = data.offset();
-            for (Fragment fragment : data.fragments()) {
-                long appendOffset = offset - fragment.payloadOffset();
-                findFirstAttempt(fragment.payloadId())
-                        .ifPresent(attempt -> located.add(new AppliedAppend(appendOffset, attempt)));
-                offset += fragment.length();
-            }
+        }
+        return call.result() instanceof Result.Data data ? locateAppends(data) : List.of();
+    }
+
+    List<AppliedAppend> locateAppends(Result.Data data) {
+        List<AppliedAppend> located = new ArrayList<>();
+        long offset = data.offset();
+        for (Fragment fragment : data.fragments()) {
+            long appendOffset = offset - fragment.payloadOffset();
+            findFirstAttempt(fragment.payloadId())
+                    .ifPresent(attempt -> located.add(new AppliedAppend(appendOffset, attempt)));
+            offset += fragment.length();
         }
         return located;
     }

@@ -77,6 +77,7 @@ final class TruncationIsExact implements SegmentGuarantee {
         return switch (call.request()) {
             case Request.Read read when truncated -> read.offset() + 1;
             case Request.Tail tail when truncated -> tail.offset() + 1;
+            case Request.FollowPrefix range when truncated -> range.endOffset();
             case Request.Truncate truncate when call.hasSucceeded() -> Math.max(described, truncate.offset());
             default -> described;
         };

@@ -26,8 +26,12 @@ public record Payload(int id, int length) {
     /** At least half of a word's bits, so that the exclusive or with the shifted word is its own inverse. */
     private static final int SHIFT_BITS = 28;
 
+    public static boolean isPermuted(int id) {
+        return id / IDS_PER_RUN % 2 == 1;
+    }
+
     public ByteString encodeBytes() {
-        boolean isPermuted = id / IDS_PER_RUN % 2 == 1;
+        boolean isPermuted = isPermuted(id);
         ByteBuffer bytes = ByteBuffer.allocate(length);
         for (int index = 0; bytes.hasRemaining(); index++) {
             long plain = ((long) id << INDEX_BITS) | index;

@@ -44,6 +44,30 @@ public sealed interface Request {
     /** A part of a {@link Tail} in which nothing was delivered. Short ones are not recorded. */
     record AwaitDelivery(long segmentId) implements Request {}
 
+    /** A range that a prefix consumer has received, or has had an error for. */
+    record FollowPrefix(long offset, long endOffset) implements Request {}
+
+    /** Of a segment whose appends each put their payload's id, as the index and as the value, in {@link #NAMESPACE}. */
+    record ScanAttributes() implements Request {
+        public static final long NAMESPACE = 1;
+    }
+
+    record SetHold(long segmentId) implements Request {}
+
+    record ReleaseHold(long segmentId) implements Request {}
+
+    /** The copy of a deleted segment, and a read of that copy. */
+    record Recover(long segmentId) implements Request {}
+
+    /** The erasure of a segment and of its copy. */
+    record Erase(long segmentId) implements Request {}
+
+    /** A listing of the deleted segments that are recoverable. */
+    record ListDeleted() implements Request {}
+
+    /** A search of all objects for the payloads of the segments that have had a hold. */
+    record SearchObjects() implements Request {}
+
     /** A listing of the object store, after all segments were deleted and the collector had time to finish. */
     record ListObjects() implements Request {}
 

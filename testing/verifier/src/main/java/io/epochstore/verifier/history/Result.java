@@ -1,5 +1,6 @@
 package io.epochstore.verifier.history;
 
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.util.List;
@@ -29,6 +30,12 @@ public sealed interface Result {
             return "Data[%s to %s, endOfSegment=%s]".formatted(offset, computeEndOffset(), endOfSegment);
         }
     }
+
+    record Attributes(Map<Long, Integer> valuesByIndex) implements Result {}
+
+    record Copy(Data data, Attributes attributes) implements Result {}
+
+    record PayloadIds(List<Integer> payloadIds) implements Result {}
 
     /** The stored {@code keys}, and the {@code seals} that the epoch records among them name. */
     record Keys(List<String> keys, List<String> seals) implements Result {}

@@ -1,5 +1,6 @@
 package io.epochstore.verifier.recorder;
 
+import java.util.stream.IntStream;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.verifier.history.Payload;
 import java.util.List;
@@ -21,6 +22,8 @@ final class PayloadGenerator {
 
     private final AtomicInteger lastPayloadId = new AtomicInteger();
 
+    private final AtomicInteger lastSearchableId = new AtomicInteger(1 << 30);
+
     List<Payload> createBatch(RandomGenerator random) {
         if (random.nextInt(500) == 0) {
             return Stream.generate(this::createMinimalPayload)
@@ -36,6 +39,12 @@ final class PayloadGenerator {
         int wordCount =
                 random.nextInt(1000) == 0 ? LARGE_WORD_COUNT : (int) Math.pow(MAX_WORD_COUNT, random.nextDouble());
         return new Payload(lastPayloadId.incrementAndGet(), wordCount * Payload.WORD_BYTES);
+    }
+
+    /** Returns an incompressible payload of at least two words, which objects therefore store unchanged. */
+    Payload createSearchablePayload(RandomGenerator random) {
+        int id = IntStream.generate(lastSearchableId::incrementAndGet).filter(Payload::isPermuted).findFirst().orElseThrow();
+        return new Payload(id, random.nextInt(2, 1000) * Payload.WORD_BYTES);
     }
 
     Payload createMinimalPayload() {

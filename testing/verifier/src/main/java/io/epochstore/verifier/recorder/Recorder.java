@@ -33,6 +33,8 @@ public final class Recorder implements AutoCloseable {
     /** Shorter than a failover, so that one client reports unknown outcomes. */
     private static final Duration SHORT_TIMEOUT = Duration.ofMillis(1500);
 
+    private static final int PROTECTION_WORKER_COUNT = 6;
+
     private static final int MAX_READ_BYTES = 300_000 * Payload.WORD_BYTES;
 
     private final String prefix = "verify/" + UUID.randomUUID() + "/";
@@ -43,6 +45,7 @@ public final class Recorder implements AutoCloseable {
     private final SplittableRandom seeds;
     private final List<RecordingClient> clients;
     private final List<RawClient> nodes;
+    private final PayloadGenerator payloads = new PayloadGenerator();
     private final Writers writers;
     private final RawWriters rawWriters;
 
@@ -54,6 +57,10 @@ public final class Recorder implements AutoCloseable {
         RECREATED,
         CONDITIONAL,
         LONG_AGE_RETENTION
+    }
+
+    private interface Iteration {
+        void run(RandomGenerator random) throws InterruptedException;
     }
 
     /** One iteration of a worker, on a segment that it has just looked up. */
@@ -71,14 +78,13 @@ public final class Recorder implements AutoCloseable {
         this.nodes = addresses.stream()
                 .map(address -> new RawClient(address, history))
                 .toList();
-        var payloads = new PayloadGenerator();
         this.writers = new Writers(payloads, running::get);
         this.rawWriters = new RawWriters(nodes, history, payloads, tasks, running::get);
     }
 
     /** Records a workload on {@code segmentCount} segments for as long as {@code foreground} runs. */
     public static void recordDuring(
-            List<String> addresses, HistoryFile history, long seed, int segmentCount, TaskGroup.Task foreground)
+            List<String> addresses, HistoryFile history, long seed, int segmentCount, Features features, TaskGroup.Task foreground)
             throws InterruptedException, ExecutionException {
         checkArgument(segmentCount > 0, "segmentCount %s is not positive", segmentCount);
         try (var recorder = new Recorder(addresses, history, seed)) {
@@ -86,8 +92,25 @@ public final class Recorder implements AutoCloseable {
                 recorder.startWorkers(
                         recorder.prefix + index, SegmentRole.values()[index % SegmentRole.values().length]);
             }
-            foreground.run();
+            if (features == Features.NONE) {
+                foreground.run();
+            } else {
+                recorder.recordFeaturesDuring(foreground, features == Features.ALL);
+            }
         }
+    }
+
+    private void recordFeaturesDuring(TaskGroup.Task foreground, boolean hasGracePeriod) throws InterruptedException, ExecutionException {
+        var follower = new PrefixFollower(clients.getFirst().getClient(), history, prefix);
+        startLoop("prefix", 500, random -> follower.followPrefix(Duration.ofMillis(random.nextInt(8000))));
+        var protection = new ProtectionWorkload(clients, payloads, hasGracePeriod);
+        for (int index = 0; index < PROTECTION_WORKER_COUNT; index++) {
+            startLoop("protection", 500, random -> protection.runLifeCycle(prefix + UUID.randomUUID(), random));
+        }
+        foreground.run();
+        running.set(false);
+        tasks.awaitCompletion();
+        follower.finishDelivery(hasGracePeriod);
     }
 
     /** Waits for the result of every call in progress. */
@@ -169,13 +192,19 @@ public final class Recorder implements AutoCloseable {
     }
 
     private void startWorker(RecordingClient client, String name, int maxDelayMillis, Step step) {
+        startLoop(name, maxDelayMillis, random -> {
+            Optional<Result.Description> segment = client.findSegment(name).or(() -> client.createSegment(name));
+            if (segment.isPresent()) {
+                step.run(segment.get(), random);
+            }
+        });
+    }
+
+    private void startLoop(String name, int maxDelayMillis, Iteration iteration) {
         RandomGenerator random = seeds.split();
         tasks.startTask(name, () -> {
             while (running.get()) {
-                Optional<Result.Description> segment = client.findSegment(name).or(() -> client.createSegment(name));
-                if (segment.isPresent()) {
-                    step.run(segment.get(), random);
-                }
+                iteration.run(random);
                 Thread.sleep(random.nextInt(maxDelayMillis));
             }
         });

@@ -1,5 +1,9 @@
 package io.epochstore.verifier.recorder;
 
+import io.epochstore.client.EpochstoreException;
+import io.epochstore.client.AppendOptions;
+import io.epochstore.client.AttributeUpdate;
+import com.google.common.primitives.Ints;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -173,6 +177,47 @@ final class RecordingClient implements AutoCloseable {
 
     /** Returns a future of whether the append was acknowledged. A session is confined to one thread. */
     CompletableFuture<Boolean> startAppend(Session session, Payload payload, long expectedOffset) {
+        return startAppend(
+                session,
+                payload,
+                expectedOffset,
+                bytes -> expectedOffset == Request.Append.ANY_OFFSET
+                        ? session.writer().append(bytes)
+                        : session.writer().appendAt(expectedOffset, bytes));
+    }
+
+    /** Like {@link #startAppend}, with the update that {@link Request.ScanAttributes} expects. Its condition fails if it applies twice. */
+    CompletableFuture<Boolean> startIndexedAppend(Session session, Payload payload) {
+        AttributeUpdate update = new AttributeUpdate()
+                .requireAbsent(Request.ScanAttributes.NAMESPACE, payload.id())
+                .put(Request.ScanAttributes.NAMESPACE, payload.id(), ByteString.copyFrom(Ints.toByteArray(payload.id())));
+        return startAppend(
+                session,
+                payload,
+                Request.Append.ANY_OFFSET,
+                bytes -> session.writer().append(bytes, new AppendOptions().setAttributeUpdate(update)));
+    }
+
+    /** Records an operation of several requests, whose failure may therefore follow an effect unless the cluster has refused it. */
+    Result recordBlockingCall(long segmentId, Request request, Supplier<Result> operation) {
+        long startMicros = history.getTimeMicros();
+        Result result;
+        try {
+            result = operation.get();
+        } catch (EpochstoreException | CompletionException failure) {
+            result = classifyFailure(failure) instanceof Result.Refused refusal ? refusal : new Result.Unknown(failure.toString());
+        }
+        history.addCall(name, startMicros, segmentId, request, result);
+        return result;
+    }
+
+    /** Returns the client, whose calls are not recorded. */
+    EpochstoreClient getClient() {
+        return client;
+    }
+
+    private CompletableFuture<Boolean> startAppend(
+            Session session, Payload payload, long expectedOffset, Function<ByteString, CompletableFuture<AppendResult>> append) {
         SegmentWriter writer = session.writer();
         var request = new Request.Append(
                 writer.getWriterId(), session.openedMicros(), writer.getNextSequence(), payload, expectedOffset);
@@ -180,9 +225,7 @@ final class RecordingClient implements AutoCloseable {
         return recordCall(
                         writer.getSegmentId(),
                         request,
-                        () -> expectedOffset == Request.Append.ANY_OFFSET
-                                ? writer.append(bytes)
-                                : writer.appendAt(expectedOffset, bytes),
+                        () -> append.apply(bytes),
                         result -> result.offset() == AppendResult.UNKNOWN_OFFSET
                                 ? new Result.Done()
                                 : new Result.Offset(result.offset()))

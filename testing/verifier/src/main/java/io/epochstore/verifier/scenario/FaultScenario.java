@@ -1,5 +1,6 @@
 package io.epochstore.verifier.scenario;
 
+import io.epochstore.verifier.recorder.Features;
 import com.google.common.collect.Iterators;
 import io.epochstore.client.AdminClient;
 import io.epochstore.emulator.control.EmulatorClient;
@@ -62,9 +63,10 @@ public final class FaultScenario {
     }
 
     /** Runs the scenario on one bucket with its files in {@code directory}, and returns the path of the history. */
-    public static Path recordHistory(Path directory, long seed, int segmentCount, Duration duration)
+    public static Path recordHistory(Path directory, long seed, int segmentCount, Duration duration, Features features)
             throws IOException, InterruptedException, ExecutionException {
         try (var cluster = new ScenarioCluster(directory, ScenarioCluster.EMULATOR, CLUSTER_SIZE, CONTAINER_COUNT)) {
+            cluster.setFeatures(features);
             return cluster.recordHistory(seed, segmentCount, createSteps(cluster, seed, duration));
         }
     }

@@ -1,5 +1,12 @@
 package io.epochstore.verifier.scenario;
 
+import io.epochstore.client.SegmentSelector;
+import io.epochstore.client.RemovalClient;
+import io.epochstore.client.RuleClient;
+import io.epochstore.objectstore.ByteRange;
+import java.util.stream.Collectors;
+import java.util.Set;
+import io.epochstore.verifier.recorder.Features;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -55,6 +62,8 @@ final class ScenarioCluster implements AutoCloseable {
 
     private final List<Integer> replacedIndexes = new ArrayList<>();
 
+    private Features features = Features.NONE;
+
     /** What a scenario does while the workload is recorded. The calls of {@code client} are not recorded. */
     interface Steps {
         void run(EpochstoreClient client, HistoryFile history) throws InterruptedException, ExecutionException;
@@ -77,6 +86,14 @@ final class ScenarioCluster implements AutoCloseable {
                 "verifier");
         stores.getRetryingBuckets().forEach(bucket -> buckets.put(buckets.size(), bucket));
         processes.getLogBucketUris().forEach(uri -> buckets.put(buckets.size(), stores.openBucket(uri)));
+    }
+
+    /** With {@link Features#ALL}, the nodes have their default settings. */
+    void setFeatures(Features features) {
+        this.features = features;
+        if (features == Features.ALL) {
+            processes.setNodeOptions(List.of());
+        }
     }
 
     static URI parseEndpoint(String storeUri) {
@@ -109,10 +126,13 @@ final class ScenarioCluster implements AutoCloseable {
         try (HistoryFile history = HistoryFile.create(historyPath);
                 EpochstoreClient client = startNodes()) {
             Recorder.recordDuring(
-                    processes.getNodeAddresses(), history, seed, segmentCount, () -> steps.run(client, history));
+                    processes.getNodeAddresses(), history, seed, segmentCount, features, () -> steps.run(client, history));
         }
         restartWithEmptyZooKeeper();
         FinalReader.readSegments(processes.getNodeAddresses(), historyPath);
+        if (features != Features.NONE) {
+            searchObjects();
+        }
         deleteSegmentsAndListKeys();
         return historyPath;
     }
@@ -193,14 +213,50 @@ final class ScenarioCluster implements AutoCloseable {
         processes.startNodes();
     }
 
-    /** Deletes all segments, runs collection and the audit ahead of their schedule, and records the remaining keys. */
+    /** A paused owner or a delayed request can store erased bytes again, so an audit comes first. */
+    private void searchObjects() throws IOException, InterruptedException, ExecutionException {
+        List<Call> calls = HistoryFile.readCalls(historyPath);
+        Set<Request> holds = calls.stream().map(Call::request).filter(Request.SetHold.class::isInstance).collect(Collectors.toSet());
+        var search = new PayloadSearch(calls.stream()
+                .filter(call -> holds.contains(new Request.SetHold(call.segmentId())))
+                .flatMap(call -> call.request() instanceof Request.Append append ? Stream.of(append.payload()) : Stream.empty())
+                .toList());
+        try (EpochstoreClient client = connectClient();
+                HistoryFile history = HistoryFile.openForAppend(historyPath)) {
+            Tasks.runForEach(
+                    IntStream.range(0, client.getContainerCount()).boxed().toList(),
+                    32,
+                    containerId -> client.getAdmin().auditContainer(containerId, 0).thenCompose(_ -> client.getAdmin().collectContainer(containerId)).get());
+            long startMicros = history.getTimeMicros();
+            for (ObjectStore bucket : buckets.values()) {
+                Tasks.runForEach(listKeys(bucket), 8, key -> bucket.readBytes(key, ByteRange.all()).ifPresent(search::searchObject));
+            }
+            history.addCall(
+                    Call.SCENARIO_CLIENT,
+                    startMicros,
+                    Call.NO_SEGMENT,
+                    new Request.SearchObjects(),
+                    new Result.PayloadIds(List.copyOf(search.getFoundIds())));
+        }
+    }
+
+    /** Deletes all segments, ends their grace periods, runs collection and the audit ahead of their schedule, and records the remaining keys. */
     private void deleteSegmentsAndListKeys() throws IOException, InterruptedException, ExecutionException {
         try (EpochstoreClient client = connectClient();
                 HistoryFile history = HistoryFile.openForAppend(historyPath)) {
+            if (features != Features.NONE) {
+                for (RuleClient.Hold hold : client.getRules().listHolds().get()) {
+                    client.getRules().releaseHold(hold.holdName(), List.of(hold.selector())).get();
+                }
+            }
             Tasks.runForEach(
                     client.listSegments("").toList(),
                     32,
                     segment -> client.deleteSegment(segment.segmentId()).get());
+            if (features == Features.ALL) {
+                RemovalClient removals = client.getRemovals();
+                removals.eraseSegments(removals.planErasure(List.of(SegmentSelector.ofPrefix(""))), () -> {});
+            }
             List<String> keys = Collections.synchronizedList(new ArrayList<>());
             Tasks.runForEach(
                     IntStream.range(0, client.getContainerCount()).boxed().toList(),
