@@ -20,6 +20,8 @@ public final class SourceRecords {
     private final Rereader rereader;
 
     /**
+     * One store of the cluster.
+     *
      * @param uris the comma-separated URIs of the store's format buckets
      * @param isCandidate whether the store was restored or has begun a backup, without having published one since
      */

@@ -1,8 +1,8 @@
 package io.epochstore.testcommands;
 
-import io.epochstore.verifier.recorder.Features;
 import io.epochstore.verifier.check.CheckReport;
 import io.epochstore.verifier.history.HistoryFile;
+import io.epochstore.verifier.recorder.Features;
 import io.epochstore.verifier.recorder.FinalReader;
 import io.epochstore.verifier.recorder.Recorder;
 import io.epochstore.verifier.scenario.BackpressureScenario;
@@ -87,12 +87,22 @@ final class VerifyCommands {
     }
 
     @Command(name = "faults", description = "Check a local cluster under random node, ZooKeeper and store faults.")
-    int runFaults(@Mixin DirectoryOption directory, @Mixin LoadOptions load, @Mixin CheckOptions check,
-            @Option(names = "--no-grace-period", description = "Let the nodes collect removed bytes at once, and omit their undo.") boolean hasNoGracePeriod)
+    int runFaults(
+            @Mixin DirectoryOption directory,
+            @Mixin LoadOptions load,
+            @Mixin CheckOptions check,
+            @Option(
+                            names = "--no-grace-period",
+                            description = "Let the nodes collect removed bytes at once, and omit their undo.")
+                    boolean hasNoGracePeriod)
             throws IOException, InterruptedException, ExecutionException {
         return checkHistory(
                 FaultScenario.recordHistory(
-                        directory.path, load.seed.value, load.segmentCount, Duration.ofSeconds(load.seconds), hasNoGracePeriod ? Features.WITHOUT_UNDO : Features.ALL),
+                        directory.path,
+                        load.seed.value,
+                        load.segmentCount,
+                        Duration.ofSeconds(load.seconds),
+                        hasNoGracePeriod ? Features.WITHOUT_UNDO : Features.ALL),
                 check);
     }
 

@@ -1,12 +1,8 @@
 package io.epochstore.verifier.check;
 
-import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.verifier.history.Call;
-import io.epochstore.verifier.history.Fragment;
 import io.epochstore.verifier.history.Request;
 import io.epochstore.verifier.history.Result;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -22,10 +18,13 @@ final class AttributesMatchAppends implements SegmentGuarantee {
         }
     }
 
-    private static void checkScan(SegmentHistory segment, Call scan, Result.Attributes attributes, Consumer<String> violations) {
+    private static void checkScan(
+            SegmentHistory segment, Call scan, Result.Attributes attributes, Consumer<String> violations) {
         attributes.valuesByIndex().forEach((index, value) -> {
             if (index != value.longValue()
-                    || segment.findFirstAttempt(value).filter(attempt -> attempt.startMicros() <= scan.endMicros()).isEmpty()) {
+                    || segment.findFirstAttempt(value)
+                            .filter(attempt -> attempt.startMicros() <= scan.endMicros())
+                            .isEmpty()) {
                 violations.accept("no append explains attribute %s of %s".formatted(index, scan));
             }
         });

@@ -29,7 +29,8 @@ final class ErrorsHaveCauses implements Guarantee {
 
     private static boolean isExpected(Call call, ErrorReason reason, List<Call> corruptions) {
         return switch (reason) {
-            case INTERNAL, INVALID_ARGUMENT, CHECKSUM_MISMATCH, APPEND_TOO_LARGE, SEQUENCE_GAP, ATTRIBUTE_MISMATCH -> false;
+            case INTERNAL, INVALID_ARGUMENT, CHECKSUM_MISMATCH, APPEND_TOO_LARGE, SEQUENCE_GAP, ATTRIBUTE_MISMATCH ->
+                false;
             // Raw clients acknowledge no sequence.
             case SEQUENCE_EXPIRED -> !call.wasSentByRawClient();
             case DATA_CORRUPTED ->

@@ -2,16 +2,13 @@ package io.epochstore.verifier.check;
 
 import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.verifier.history.Call;
-import io.epochstore.verifier.history.Fragment;
 import io.epochstore.verifier.history.Request;
 import io.epochstore.verifier.history.Result;
-import java.util.Comparator;
 import java.util.HashSet;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** While a hold is in force, no request and no retention limit removes a byte. Only a hold refuses a removal. */
 final class HoldsPreventRemovals implements Guarantee {
@@ -23,12 +20,14 @@ final class HoldsPreventRemovals implements Guarantee {
             List<Call> calls = Stream.concat(
                             segment.calls.stream(), history.findCalls(new Request.Erase(segment.segmentId)).stream())
                     .toList();
-            long releaseMicros = releases.stream().mapToLong(Call::startMicros).min().orElse(Long.MAX_VALUE);
+            long releaseMicros =
+                    releases.stream().mapToLong(Call::startMicros).min().orElse(Long.MAX_VALUE);
             settings.stream()
                     .filter(Call::hasSucceeded)
                     .forEach(setting -> checkHeldCalls(
                             calls.stream()
-                                    .filter(call -> call.startMicros() > setting.endMicros() && call.endMicros() < releaseMicros)
+                                    .filter(call -> call.startMicros() > setting.endMicros()
+                                            && call.endMicros() < releaseMicros)
                                     .toList(),
                             violations));
             calls.stream()
@@ -46,7 +45,8 @@ final class HoldsPreventRemovals implements Guarantee {
                     && startOffsets.size() > 1) {
                 violations.accept("the start offset changed under a hold before " + call);
             }
-            if (call.hasSucceeded() && (call.request() instanceof Request.Delete || call.request() instanceof Request.Erase)) {
+            if (call.hasSucceeded()
+                    && (call.request() instanceof Request.Delete || call.request() instanceof Request.Erase)) {
                 violations.accept("a hold did not prevent " + call);
             }
         }

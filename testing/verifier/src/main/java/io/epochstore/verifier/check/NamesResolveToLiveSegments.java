@@ -5,9 +5,7 @@ import io.epochstore.verifier.history.Call;
 import io.epochstore.verifier.history.Request;
 import io.epochstore.verifier.history.Result;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** While a segment exists, its name resolves to it, cannot be created again, and is in every listing. No listing has a deleted segment. */
@@ -24,8 +22,7 @@ final class NamesResolveToLiveSegments implements Guarantee {
                     .filter(call -> omitsSegment(call, segment.segmentId))
                     .forEach(call ->
                             violations.accept("segment %s existed throughout %s".formatted(segment.segmentId, call)));
-            checkListingsAfterDeletion(
-                    segment, history.findCalls(new Request.ListSegments()), violations);
+            checkListingsAfterDeletion(segment, history.findCalls(new Request.ListSegments()), violations);
         }
     }
 

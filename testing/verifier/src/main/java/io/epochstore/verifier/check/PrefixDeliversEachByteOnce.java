@@ -1,16 +1,12 @@
 package io.epochstore.verifier.check;
 
-import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.verifier.history.Call;
-import io.epochstore.verifier.history.Fragment;
 import io.epochstore.verifier.history.Request;
 import io.epochstore.verifier.history.Result;
 import java.util.Comparator;
-import java.util.stream.Stream;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A prefix consumer that restarts from its position gets each acknowledged byte once and in order, or an error for it. The other guarantees check
@@ -24,8 +20,10 @@ final class PrefixDeliversEachByteOnce implements Guarantee {
         }
         for (SegmentHistory segment : history.segments()) {
             List<Request.FollowPrefix> ranges = segment.calls.stream()
-                    .flatMap(call -> call.request() instanceof Request.FollowPrefix range ? Stream.of(range) : Stream.empty())
-                    .sorted(Comparator.comparingLong(Request.FollowPrefix::offset).thenComparingLong(Request.FollowPrefix::endOffset))
+                    .flatMap(call ->
+                            call.request() instanceof Request.FollowPrefix range ? Stream.of(range) : Stream.empty())
+                    .sorted(Comparator.comparingLong(Request.FollowPrefix::offset)
+                            .thenComparingLong(Request.FollowPrefix::endOffset))
                     .toList();
             if (!ranges.isEmpty() || !mayBeCollected(history, segment)) {
                 checkRanges(segment, ranges, violations);
@@ -33,7 +31,8 @@ final class PrefixDeliversEachByteOnce implements Guarantee {
         }
     }
 
-    private static void checkRanges(SegmentHistory segment, List<Request.FollowPrefix> ranges, Consumer<String> violations) {
+    private static void checkRanges(
+            SegmentHistory segment, List<Request.FollowPrefix> ranges, Consumer<String> violations) {
         long endOffset = 0;
         for (Request.FollowPrefix range : ranges) {
             if (range.offset() != endOffset) {

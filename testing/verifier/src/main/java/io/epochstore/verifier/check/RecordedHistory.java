@@ -18,7 +18,9 @@ record RecordedHistory(List<Call> calls, List<SegmentHistory> segments, Map<Requ
                 .filter(call -> call.segmentId() != Call.NO_SEGMENT)
                 .collect(Collectors.groupingBy(Call::segmentId));
         return new RecordedHistory(
-                calls, callsBySegment.values().stream().map(SegmentHistory::new).toList(), calls.stream().collect(Collectors.groupingBy(Call::request)));
+                calls,
+                callsBySegment.values().stream().map(SegmentHistory::new).toList(),
+                calls.stream().collect(Collectors.groupingBy(Call::request)));
     }
 
     List<Call> findCalls(Request request) {

@@ -36,7 +36,11 @@ record RequestsCompleteInBoundedTime(Duration maxLatency) implements Guarantee {
 
     /** Returns zero for a fault, a raw call, which lasts as long as its node is paused, and an operation of many calls. */
     static Duration getClientLatency(Call call) {
-        return call.wasSentByRawClient() || call.client().equals(Call.SCENARIO_CLIENT) || call.request() instanceof Request.FollowPrefix || call.request() instanceof Request.Recover || call.request() instanceof Request.Erase
+        return call.wasSentByRawClient()
+                        || call.client().equals(Call.SCENARIO_CLIENT)
+                        || call.request() instanceof Request.FollowPrefix
+                        || call.request() instanceof Request.Recover
+                        || call.request() instanceof Request.Erase
                 ? Duration.ZERO
                 : Duration.ofNanos((call.endMicros() - call.startMicros()) * 1000);
     }

@@ -1,13 +1,10 @@
 package io.epochstore.verifier.check;
 
-import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.verifier.history.Call;
 import io.epochstore.verifier.history.Fragment;
 import io.epochstore.verifier.history.Request;
 import io.epochstore.verifier.history.Result;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -24,7 +21,8 @@ final class UndoRestoresRemovedBytes implements Guarantee {
                     violations.accept("a deleted segment was not recovered by " + recovery);
                 }
             }
-            boolean mayBeErased = history.findCalls(new Request.Erase(segment.segmentId)).stream().anyMatch(Call::mayHaveEffect);
+            boolean mayBeErased = history.findCalls(new Request.Erase(segment.segmentId)).stream()
+                    .anyMatch(Call::mayHaveEffect);
             for (Call listing : history.findCalls(new Request.ListDeleted())) {
                 if (listing.result() instanceof Result.SegmentIds(List<Long> segmentIds)
                         && listing.startMicros() > deletedMicros
@@ -43,12 +41,14 @@ final class UndoRestoresRemovedBytes implements Guarantee {
                 .map(payload -> new Fragment(payload.id(), 0, payload.length()))
                 .distinct()
                 .toList();
-        if (!copied.containsAll(segment.appliedAppends) || !wholeAppends.equals(copy.data().fragments())) {
+        if (!copied.containsAll(segment.appliedAppends)
+                || !wholeAppends.equals(copy.data().fragments())) {
             violations.accept("has other bytes than its source");
         }
         if (!copy.attributes()
                 .valuesByIndex()
-                .equals(wholeAppends.stream().collect(Collectors.toMap(append -> (long) append.payloadId(), Fragment::payloadId)))) {
+                .equals(wholeAppends.stream()
+                        .collect(Collectors.toMap(append -> (long) append.payloadId(), Fragment::payloadId)))) {
             violations.accept("has other attributes than its source");
         }
     }

@@ -1,9 +1,9 @@
 package io.epochstore.verifier.history;
 
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.epochstore.protocol.v1.ErrorReason;
 import java.util.List;
+import java.util.Map;
 
 /** What a client received. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")

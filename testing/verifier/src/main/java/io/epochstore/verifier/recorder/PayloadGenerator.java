@@ -1,11 +1,11 @@
 package io.epochstore.verifier.recorder;
 
-import java.util.stream.IntStream;
 import io.epochstore.protocol.ProtocolLimits;
 import io.epochstore.verifier.history.Payload;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Creates payloads whose ids are unique in one history. Thread-safe. */
@@ -43,7 +43,10 @@ final class PayloadGenerator {
 
     /** Returns an incompressible payload of at least two words, which objects therefore store unchanged. */
     Payload createSearchablePayload(RandomGenerator random) {
-        int id = IntStream.generate(lastSearchableId::incrementAndGet).filter(Payload::isPermuted).findFirst().orElseThrow();
+        int id = IntStream.generate(lastSearchableId::incrementAndGet)
+                .filter(Payload::isPermuted)
+                .findFirst()
+                .orElseThrow();
         return new Payload(id, random.nextInt(2, 1000) * Payload.WORD_BYTES);
     }
 

@@ -10,8 +10,8 @@ import io.epochstore.client.PrefixSubscription;
 import io.epochstore.client.RecoverableSegment;
 import io.epochstore.client.SegmentInfo;
 import io.epochstore.client.SegmentSelector;
-import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.harness.task.Tasks;
+import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.verifier.history.Call;
 import io.epochstore.verifier.history.FragmentDecoder;
 import io.epochstore.verifier.history.HistoryFile;
@@ -80,13 +80,16 @@ final class PrefixFollower {
                     client.getRemovals().listRecoverable(SegmentSelector.ofPrefix(prefix)).stream()
                             .filter(RecoverableSegment::deleted)
                             .toList();
-            deleted.stream().filter(segment -> segment.length() > 0).forEach(segment -> deletedIds.add(segment.segmentId()));
+            deleted.stream()
+                    .filter(segment -> segment.length() > 0)
+                    .forEach(segment -> deletedIds.add(segment.segmentId()));
             history.addCall(
                     CLIENT_NAME,
                     listingMicros,
                     Call.NO_SEGMENT,
                     new Request.ListDeleted(),
-                    new Result.SegmentIds(deleted.stream().map(RecoverableSegment::segmentId).toList()));
+                    new Result.SegmentIds(
+                            deleted.stream().map(RecoverableSegment::segmentId).toList()));
         }
         followUntil(CATCH_UP_TIMEOUT, () -> hasDelivered(segments, deletedIds));
         synchronized (this) {
@@ -144,7 +147,11 @@ final class PrefixFollower {
         public void onDiscovered(PrefixSegment segment, long offset) {
             batch.add(() -> {
                 if (offset > 0) {
-                    recordCall(segment.segmentId(), 0, offset, new Result.Refused(ErrorReason.OFFSET_TRUNCATED, "discovered"));
+                    recordCall(
+                            segment.segmentId(),
+                            0,
+                            offset,
+                            new Result.Refused(ErrorReason.OFFSET_TRUNCATED, "discovered"));
                 }
                 restartRange(segment.segmentId(), offset);
             });
@@ -172,7 +179,12 @@ final class PrefixFollower {
             var refusal = new Result.Refused(reason, error.toString());
             if (reason != ErrorReason.OFFSET_TRUNCATED && reason != ErrorReason.SEGMENT_NOT_FOUND) {
                 // The delivery continues at the same offset. Only the time of the error shows its cause.
-                history.addCall(CLIENT_NAME, history.getTimeMicros(), Call.NO_SEGMENT, new Request.AwaitDelivery(segmentId), refusal);
+                history.addCall(
+                        CLIENT_NAME,
+                        history.getTimeMicros(),
+                        Call.NO_SEGMENT,
+                        new Request.AwaitDelivery(segmentId),
+                        refusal);
                 return;
             }
             batch.add(() -> {

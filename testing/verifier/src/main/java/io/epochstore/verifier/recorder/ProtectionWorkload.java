@@ -59,18 +59,22 @@ final class ProtectionWorkload {
         if (!attemptRemovalsUnderHold(name, segmentId, selector, random)) {
             return;
         }
-        recording.findSegment(name).ifPresent(segment -> recording.truncateSegment(segmentId, random.nextLong(segment.length() + 1)));
+        recording
+                .findSegment(name)
+                .ifPresent(segment -> recording.truncateSegment(segmentId, random.nextLong(segment.length() + 1)));
         recording.deleteSegment(segmentId);
         Thread.sleep(random.nextInt(3000));
         // Outside the prefix of the workload, whose segments have only recorded appends.
         String copyName = "copy-of-" + name;
         if (hasGracePeriod) {
-            recording.recordBlockingCall(Call.NO_SEGMENT, new Request.Recover(segmentId), () -> recoverSegment(name, copyName));
+            recording.recordBlockingCall(
+                    Call.NO_SEGMENT, new Request.Recover(segmentId), () -> recoverSegment(name, copyName));
         }
         if (random.nextInt(3) == 0) {
             RemovalClient removals = client.getRemovals();
             recording.recordBlockingCall(Call.NO_SEGMENT, new Request.Erase(segmentId), () -> {
-                removals.eraseSegments(removals.planErasure(List.of(selector, SegmentSelector.ofName(copyName))), () -> {});
+                removals.eraseSegments(
+                        removals.planErasure(List.of(selector, SegmentSelector.ofName(copyName))), () -> {});
                 return new Result.Done();
             });
         }
@@ -97,15 +101,21 @@ final class ProtectionWorkload {
 
     private Result.Attributes scanAttributes(long segmentId) {
         Map<Long, Integer> values = new TreeMap<>();
-        client.scanAttributes(segmentId, Request.ScanAttributes.NAMESPACE, Long.MIN_VALUE, Long.MAX_VALUE, 2 * BATCH_COUNT * APPENDS_PER_BATCH)
+        client.scanAttributes(
+                        segmentId,
+                        Request.ScanAttributes.NAMESPACE,
+                        Long.MIN_VALUE,
+                        Long.MAX_VALUE,
+                        2 * BATCH_COUNT * APPENDS_PER_BATCH)
                 .join()
-                .forEach(attribute -> values.put(attribute.index(), Ints.fromByteArray(attribute.value().toByteArray())));
+                .forEach(attribute -> values.put(
+                        attribute.index(), Ints.fromByteArray(attribute.value().toByteArray())));
         return new Result.Attributes(values);
     }
 
     /** Returns whether the hold has been released. Otherwise the segment is left as it is. */
-    private boolean attemptRemovalsUnderHold(String name, long segmentId, SegmentSelector selector, RandomGenerator random)
-            throws InterruptedException {
+    private boolean attemptRemovalsUnderHold(
+            String name, long segmentId, SegmentSelector selector, RandomGenerator random) throws InterruptedException {
         List<SegmentSelector> selectors = List.of(selector);
         if (recording.recordBlockingCall(Call.NO_SEGMENT, new Request.SetHold(segmentId), () -> {
                     client.getRules().setHold(name, selectors, "verification").join();
@@ -117,7 +127,8 @@ final class ProtectionWorkload {
             recording.findSegment(name).ifPresent(segment -> recording.truncateSegment(segmentId, segment.length()));
             recording.deleteSegment(segmentId);
             // A plan of its own, so that the owner refuses it, and not the client.
-            var plan = new RemovalClient.ErasurePlan(List.of(new RemovalClient.ErasedSegment(segmentId, name, 0)), List.of(), List.of());
+            var plan = new RemovalClient.ErasurePlan(
+                    List.of(new RemovalClient.ErasedSegment(segmentId, name, 0)), List.of(), List.of());
             recording.recordBlockingCall(Call.NO_SEGMENT, new Request.Erase(segmentId), () -> {
                 client.getRemovals().eraseSegments(plan, () -> {});
                 return new Result.Done();
@@ -139,7 +150,8 @@ final class ProtectionWorkload {
         SegmentInfo copy = client.getRemovals().recoverSegment(sources.getFirst(), copyName);
         long offset = Payload.alignOffset(copy.startOffset());
         var decoder = new FragmentDecoder(offset);
-        decoder.addBytes(offset, client.read(copy.segmentId(), offset, MAX_READ_BYTES).join());
+        decoder.addBytes(
+                offset, client.read(copy.segmentId(), offset, MAX_READ_BYTES).join());
         return new Result.Copy(decoder.toResult(false), scanAttributes(copy.segmentId()));
     }
 }

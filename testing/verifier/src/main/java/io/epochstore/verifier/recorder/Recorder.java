@@ -84,7 +84,12 @@ public final class Recorder implements AutoCloseable {
 
     /** Records a workload on {@code segmentCount} segments for as long as {@code foreground} runs. */
     public static void recordDuring(
-            List<String> addresses, HistoryFile history, long seed, int segmentCount, Features features, TaskGroup.Task foreground)
+            List<String> addresses,
+            HistoryFile history,
+            long seed,
+            int segmentCount,
+            Features features,
+            TaskGroup.Task foreground)
             throws InterruptedException, ExecutionException {
         checkArgument(segmentCount > 0, "segmentCount %s is not positive", segmentCount);
         try (var recorder = new Recorder(addresses, history, seed)) {
@@ -100,7 +105,8 @@ public final class Recorder implements AutoCloseable {
         }
     }
 
-    private void recordFeaturesDuring(TaskGroup.Task foreground, boolean hasGracePeriod) throws InterruptedException, ExecutionException {
+    private void recordFeaturesDuring(TaskGroup.Task foreground, boolean hasGracePeriod)
+            throws InterruptedException, ExecutionException {
         var follower = new PrefixFollower(clients.getFirst().getClient(), history, prefix);
         startLoop("prefix", 500, random -> follower.followPrefix(Duration.ofMillis(random.nextInt(8000))));
         var protection = new ProtectionWorkload(clients, payloads, hasGracePeriod);

@@ -1,15 +1,15 @@
 package io.epochstore.verifier.recorder;
 
-import io.epochstore.client.EpochstoreException;
-import io.epochstore.client.AppendOptions;
-import io.epochstore.client.AttributeUpdate;
-import com.google.common.primitives.Ints;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.epochstore.client.AppendOptions;
 import io.epochstore.client.AppendResult;
+import io.epochstore.client.AttributeUpdate;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.EpochstoreException;
 import io.epochstore.client.OutcomeUnknownException;
 import io.epochstore.client.RequestRefusedException;
 import io.epochstore.client.RetentionPolicy;
@@ -190,7 +190,10 @@ final class RecordingClient implements AutoCloseable {
     CompletableFuture<Boolean> startIndexedAppend(Session session, Payload payload) {
         AttributeUpdate update = new AttributeUpdate()
                 .requireAbsent(Request.ScanAttributes.NAMESPACE, payload.id())
-                .put(Request.ScanAttributes.NAMESPACE, payload.id(), ByteString.copyFrom(Ints.toByteArray(payload.id())));
+                .put(
+                        Request.ScanAttributes.NAMESPACE,
+                        payload.id(),
+                        ByteString.copyFrom(Ints.toByteArray(payload.id())));
         return startAppend(
                 session,
                 payload,
@@ -205,7 +208,9 @@ final class RecordingClient implements AutoCloseable {
         try {
             result = operation.get();
         } catch (EpochstoreException | CompletionException failure) {
-            result = classifyFailure(failure) instanceof Result.Refused refusal ? refusal : new Result.Unknown(failure.toString());
+            result = classifyFailure(failure) instanceof Result.Refused refusal
+                    ? refusal
+                    : new Result.Unknown(failure.toString());
         }
         history.addCall(name, startMicros, segmentId, request, result);
         return result;
@@ -217,7 +222,10 @@ final class RecordingClient implements AutoCloseable {
     }
 
     private CompletableFuture<Boolean> startAppend(
-            Session session, Payload payload, long expectedOffset, Function<ByteString, CompletableFuture<AppendResult>> append) {
+            Session session,
+            Payload payload,
+            long expectedOffset,
+            Function<ByteString, CompletableFuture<AppendResult>> append) {
         SegmentWriter writer = session.writer();
         var request = new Request.Append(
                 writer.getWriterId(), session.openedMicros(), writer.getNextSequence(), payload, expectedOffset);

@@ -1,6 +1,5 @@
 package io.epochstore.verifier.scenario;
 
-import io.epochstore.verifier.recorder.Features;
 import com.google.common.collect.Iterators;
 import io.epochstore.client.AdminClient;
 import io.epochstore.emulator.control.EmulatorClient;
@@ -13,6 +12,7 @@ import io.epochstore.localcluster.LocalNode;
 import io.epochstore.localcluster.LocalZooKeeper;
 import io.epochstore.verifier.history.FaultKind;
 import io.epochstore.verifier.history.HistoryFile;
+import io.epochstore.verifier.recorder.Features;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -1,12 +1,5 @@
 package io.epochstore.verifier.scenario;
 
-import io.epochstore.client.SegmentSelector;
-import io.epochstore.client.RemovalClient;
-import io.epochstore.client.RuleClient;
-import io.epochstore.objectstore.ByteRange;
-import java.util.stream.Collectors;
-import java.util.Set;
-import io.epochstore.verifier.recorder.Features;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -14,11 +7,15 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.EpochstoreClient;
+import io.epochstore.client.RemovalClient;
+import io.epochstore.client.RuleClient;
+import io.epochstore.client.SegmentSelector;
 import io.epochstore.harness.admin.PermanentSeals;
 import io.epochstore.harness.task.Tasks;
 import io.epochstore.localcluster.ClusterSpec;
 import io.epochstore.localcluster.LocalCluster;
 import io.epochstore.localcluster.StoreSpec;
+import io.epochstore.objectstore.ByteRange;
 import io.epochstore.objectstore.ListPage;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.objectstore.s3.S3Stores;
@@ -28,6 +25,7 @@ import io.epochstore.verifier.history.Call;
 import io.epochstore.verifier.history.HistoryFile;
 import io.epochstore.verifier.history.Request;
 import io.epochstore.verifier.history.Result;
+import io.epochstore.verifier.recorder.Features;
 import io.epochstore.verifier.recorder.FinalReader;
 import io.epochstore.verifier.recorder.Recorder;
 import io.netty.buffer.ByteBufAllocator;
@@ -42,10 +40,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -126,7 +126,12 @@ final class ScenarioCluster implements AutoCloseable {
         try (HistoryFile history = HistoryFile.create(historyPath);
                 EpochstoreClient client = startNodes()) {
             Recorder.recordDuring(
-                    processes.getNodeAddresses(), history, seed, segmentCount, features, () -> steps.run(client, history));
+                    processes.getNodeAddresses(),
+                    history,
+                    seed,
+                    segmentCount,
+                    features,
+                    () -> steps.run(client, history));
         }
         restartWithEmptyZooKeeper();
         FinalReader.readSegments(processes.getNodeAddresses(), historyPath);
@@ -216,20 +221,30 @@ final class ScenarioCluster implements AutoCloseable {
     /** A paused owner or a delayed request can store erased bytes again, so an audit comes first. */
     private void searchObjects() throws IOException, InterruptedException, ExecutionException {
         List<Call> calls = HistoryFile.readCalls(historyPath);
-        Set<Request> holds = calls.stream().map(Call::request).filter(Request.SetHold.class::isInstance).collect(Collectors.toSet());
+        Set<Request> holds = calls.stream()
+                .map(Call::request)
+                .filter(Request.SetHold.class::isInstance)
+                .collect(Collectors.toSet());
         var search = new PayloadSearch(calls.stream()
                 .filter(call -> holds.contains(new Request.SetHold(call.segmentId())))
-                .flatMap(call -> call.request() instanceof Request.Append append ? Stream.of(append.payload()) : Stream.empty())
+                .flatMap(call ->
+                        call.request() instanceof Request.Append append ? Stream.of(append.payload()) : Stream.empty())
                 .toList());
         try (EpochstoreClient client = connectClient();
                 HistoryFile history = HistoryFile.openForAppend(historyPath)) {
             Tasks.runForEach(
                     IntStream.range(0, client.getContainerCount()).boxed().toList(),
                     32,
-                    containerId -> client.getAdmin().auditContainer(containerId, 0).thenCompose(_ -> client.getAdmin().collectContainer(containerId)).get());
+                    containerId -> client.getAdmin()
+                            .auditContainer(containerId, 0)
+                            .thenCompose(_ -> client.getAdmin().collectContainer(containerId))
+                            .get());
             long startMicros = history.getTimeMicros();
             for (ObjectStore bucket : buckets.values()) {
-                Tasks.runForEach(listKeys(bucket), 8, key -> bucket.readBytes(key, ByteRange.all()).ifPresent(search::searchObject));
+                Tasks.runForEach(
+                        listKeys(bucket),
+                        8,
+                        key -> bucket.readBytes(key, ByteRange.all()).ifPresent(search::searchObject));
             }
             history.addCall(
                     Call.SCENARIO_CLIENT,
@@ -246,7 +261,9 @@ final class ScenarioCluster implements AutoCloseable {
                 HistoryFile history = HistoryFile.openForAppend(historyPath)) {
             if (features != Features.NONE) {
                 for (RuleClient.Hold hold : client.getRules().listHolds().get()) {
-                    client.getRules().releaseHold(hold.holdName(), List.of(hold.selector())).get();
+                    client.getRules()
+                            .releaseHold(hold.holdName(), List.of(hold.selector()))
+                            .get();
                 }
             }
             Tasks.runForEach(

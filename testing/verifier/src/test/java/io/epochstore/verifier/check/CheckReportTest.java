@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -397,6 +398,97 @@ class CheckReportTest {
         assertViolates(ErrorsHaveCauses.class, "DATA_CORRUPTED");
     }
 
+    @Test
+    void correctHistoryOfAttributesHoldsAndUndoPasses() {
+        addCall(new Request.ScanAttributes(), createAttributes(1, 2));
+        addCall(new Request.Read(0, 700), createData(0, 1, 2));
+        addCall(new Request.FollowPrefix(0, 14), createData(0, 1));
+        addUnattributedCall(new Request.SetHold(SEGMENT_ID), DONE);
+        addCall(new Request.Delete(), createRefusal(ErrorReason.SEGMENT_HELD));
+        addUnattributedCall(new Request.ReleaseHold(SEGMENT_ID), DONE);
+        addCall(new Request.Delete(), DONE);
+        addCall(new Request.FollowPrefix(14, 28), createRefusal(ErrorReason.SEGMENT_NOT_FOUND));
+        addUnattributedCall(
+                new Request.Recover(SEGMENT_ID), new Result.Copy(createData(0, 1, 2), createAttributes(1, 2)));
+        addUnattributedCall(new Request.Erase(SEGMENT_ID), DONE);
+        addUnattributedCall(new Request.ListDeleted(), new Result.SegmentIds(List.of()));
+        addUnattributedCall(new Request.SearchObjects(), new Result.PayloadIds(List.of(9)));
+        assertThat(findViolations()).isEmpty();
+    }
+
+    @Test
+    void detectsAttributesThatDifferFromTheAppends() {
+        addCall(new Request.ScanAttributes(), createAttributes(1));
+        assertViolates(AttributesMatchAppends.class, "lacks an attribute");
+        addAppend(3, UNKNOWN);
+        addCall(new Request.ScanAttributes(), createAttributes(1, 2, 3, 4));
+        assertViolates(AttributesMatchAppends.class, "no append explains attribute 4");
+        addCall(new Request.Read(0, 700), createData(0, 1, 2));
+        assertViolates(AttributesMatchAppends.class, "whose append the later");
+    }
+
+    @Test
+    void detectsSkippedRepeatedAndWronglyRefusedPrefixDeliveries() {
+        addCall(new Request.FollowPrefix(0, 14), createData(0, 1));
+        assertViolates(PrefixDeliversEachByteOnce.class, "ended at offset 14");
+        addCall(new Request.FollowPrefix(0, 28), createData(0, 1, 2));
+        assertViolates(PrefixDeliversEachByteOnce.class, "follows offset 14");
+        addCall(new Request.FollowPrefix(0, 14), createRefusal(ErrorReason.OFFSET_TRUNCATED));
+        assertViolates(TruncationIsExact.class, "no request or policy");
+    }
+
+    @Test
+    void detectsRemovalUnderAHoldAndRefusalWithoutOne() {
+        addCall(new Request.Delete(), createRefusal(ErrorReason.SEGMENT_HELD));
+        addUnattributedCall(new Request.SetHold(SEGMENT_ID), DONE);
+        addCall(new Request.GetInfo(), describeSegment(0, 28, false));
+        addCall(new Request.Truncate(14), describeSegment(14, 28, false));
+        addUnattributedCall(new Request.Erase(SEGMENT_ID), DONE);
+        assertViolates(HoldsPreventRemovals.class, "no hold explains");
+        assertViolates(HoldsPreventRemovals.class, "start offset changed");
+        assertViolates(HoldsPreventRemovals.class, "did not prevent");
+    }
+
+    @Test
+    void detectsIncompleteUndo() {
+        addCall(new Request.Delete(), DONE);
+        addUnattributedCall(
+                new Request.Recover(SEGMENT_ID), new Result.Copy(createData(14, 2), createAttributes(1, 2)));
+        addUnattributedCall(new Request.Recover(SEGMENT_ID), new Result.SegmentIds(List.of()));
+        addUnattributedCall(new Request.ListDeleted(), new Result.SegmentIds(List.of()));
+        assertViolates(UndoRestoresRemovedBytes.class, "other bytes");
+        assertViolates(UndoRestoresRemovedBytes.class, "other attributes");
+        assertViolates(UndoRestoresRemovedBytes.class, "was not recovered");
+        assertViolates(UndoRestoresRemovedBytes.class, "is not recoverable");
+    }
+
+    @Test
+    void detectsRemainsOfAnErasedSegment() {
+        addCall(new Request.Delete(), DONE);
+        addUnattributedCall(new Request.Erase(SEGMENT_ID), DONE);
+        addUnattributedCall(new Request.ListDeleted(), new Result.SegmentIds(List.of(SEGMENT_ID)));
+        addUnattributedCall(new Request.SearchObjects(), new Result.PayloadIds(List.of(2)));
+        assertViolates(ErasureLeavesNothing.class, "ListDeleted");
+        assertViolates(ErasureLeavesNothing.class, "SearchObjects");
+    }
+
+    @Test
+    void detectsSearchThatMissesStoredBytes() {
+        addUnattributedCall(new Request.SetHold(SEGMENT_ID), DONE);
+        addUnattributedCall(new Request.ListDeleted(), new Result.SegmentIds(List.of(SEGMENT_ID)));
+        addUnattributedCall(new Request.SearchObjects(), new Result.PayloadIds(List.of()));
+        assertViolates(ErasureLeavesNothing.class, "missed");
+    }
+
+    private void addUnattributedCall(Request request, Result result) {
+        addCall("client", Call.NO_SEGMENT, request, result);
+    }
+
+    private static Result.Attributes createAttributes(int... payloadIds) {
+        return new Result.Attributes(
+                IntStream.of(payloadIds).boxed().collect(Collectors.toMap(Integer::longValue, id -> id)));
+    }
+
     private void assertViolates(Class<? extends Guarantee> guarantee, String expectedText) {
         assertThat(findViolations().get(guarantee.getSimpleName())).anyMatch(message -> message.contains(expectedText));
     }
@@ -446,7 +538,7 @@ class CheckReportTest {
         return new Result.Refused(reason, "");
     }
 
-    private static Result createData(long offset, int... payloadIds) {
+    private static Result.Data createData(long offset, int... payloadIds) {
         return new Result.Data(
                 offset,
                 IntStream.of(payloadIds)
