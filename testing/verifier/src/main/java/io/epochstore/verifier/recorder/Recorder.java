@@ -108,7 +108,7 @@ public final class Recorder implements AutoCloseable {
     private void recordFeaturesDuring(TaskGroup.Task foreground, boolean hasGracePeriod)
             throws InterruptedException, ExecutionException {
         var follower = new PrefixFollower(clients.getFirst().getClient(), history, prefix);
-        startLoop("prefix", 500, random -> follower.followPrefix(Duration.ofMillis(random.nextInt(8000))));
+        startLoop("prefix", 6000, random -> follower.followPrefix(Duration.ofMillis(random.nextInt(8000))));
         var protection = new ProtectionWorkload(clients, payloads, hasGracePeriod);
         for (int index = 0; index < PROTECTION_WORKER_COUNT; index++) {
             startLoop("protection", 500, random -> protection.runLifeCycle(prefix + UUID.randomUUID(), random));
