@@ -125,7 +125,7 @@ public final class BackupCreator {
         for (int conflictCount = 0; mayShare || conflictCount < MAX_CONFLICTS; ) {
             base.verifyNotPromoted();
             try (var lease =
-                    new PinLease(source, environment, pinSettings.timeout(), "backup " + getNextBackupId(base))) {
+                    new PinLease(source, environment, pinSettings.timeout(), "backup " + base.getNextBackupId())) {
                 currentLease = lease;
                 if (cancelled) {
                     throw new CancellationException("the backup was cancelled");
@@ -199,7 +199,7 @@ public final class BackupCreator {
             return manifest;
         });
         var backup = new Backup(
-                getNextBackupId(base),
+                base.getNextBackupId(),
                 attemptNumber,
                 base.number(),
                 startTimeMillis,
@@ -288,10 +288,6 @@ public final class BackupCreator {
     private Optional<Catalog> updateUnlessSuperseded(Catalog base, UnaryOperator<Catalog> change) {
         return repository.updateCatalog(current ->
                 current.findLatest().equals(base.findLatest()) ? Optional.of(change.apply(current)) : Optional.empty());
-    }
-
-    private static long getNextBackupId(Catalog catalog) {
-        return catalog.findLatest().map(Backup::backupId).orElse(0L) + 1;
     }
 
     private void forEachContainer(List<ContainerBackup> containers, Consumer<ContainerBackup> action) {

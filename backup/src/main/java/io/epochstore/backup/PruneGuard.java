@@ -8,7 +8,6 @@ import io.epochstore.backup.repository.Repository;
 import io.epochstore.backup.repository.Repository.ReaderMarker;
 import io.epochstore.core.api.SegmentRule;
 import io.epochstore.core.format.layout.CorruptObjectException;
-import io.epochstore.core.format.metadata.ExtentRow;
 import io.epochstore.core.format.metadata.RuleSet;
 import io.epochstore.core.format.metadata.SegmentRow;
 import io.epochstore.runtime.Parallel;
@@ -31,11 +30,11 @@ import java.util.stream.Collectors;
 public final class PruneGuard {
     /** Why a selected backup stays. */
     public enum Reason {
-        DAMAGE("later backups have damaged or lost bytes that it may have intact"),
+        DAMAGE("later backups have damaged bytes that it may have intact"),
         HOLD("it has bytes under a legal hold that later backups lack"),
         UNKNOWN_HOLDS(
                 "it has bytes that later backups lack, and the cluster's legal holds cannot be read; pass --store, or --offline to use those of the latest backup"),
-        DISCONTINUITY("later backups follow a restore or a repair of lost rows, and may lack its segments"),
+        DISCONTINUITY("later backups follow a restore or a repair, and may lack its segments, bytes or attributes"),
         UNREADABLE("it cannot be compared with later backups; run 'epochstore backup verify'"),
         READER("a restore or verification reads it, or was interrupted");
 
@@ -140,7 +139,8 @@ public final class PruneGuard {
         try {
             StoredVersion version = StoredVersion.read(repository, backup, containerId);
             StoredVersion next = StoredVersion.read(repository, successor, containerId);
-            if (hasNewDamage(version, next)) {
+            if (!Set.copyOf(version.getManifest().damagedKeys())
+                    .containsAll(next.getManifest().damagedKeys())) {
                 return Optional.of(Reason.DAMAGE);
             }
             if (isDiscontinued(version.getManifest(), next.getManifest())) {
@@ -158,29 +158,10 @@ public final class PruneGuard {
         }
     }
 
+    /** Nothing records which rows a repair has lost, and it keeps the generation unless it references further chunks. */
     private static boolean isDiscontinued(Manifest manifest, Manifest next) {
-        return manifest.generation() != next.generation()
-                && (manifest.historyEpoch() != next.historyEpoch()
-                        || manifest.version().compareTo(next.version()) > 0);
-    }
-
-    /** Only a repair declares an extent lost, and it starts a history. */
-    private static boolean hasNewDamage(StoredVersion version, StoredVersion next) {
-        Manifest manifest = version.getManifest();
-        return !Set.copyOf(manifest.damagedKeys())
-                        .containsAll(next.getManifest().damagedKeys())
-                || (manifest.historyEpoch() != next.getManifest().historyEpoch()
-                        && next.scanExtents(0, 0)
-                                .filter(ExtentRow::isLost)
-                                .anyMatch(lost -> hasIntactBytes(version, lost)));
-    }
-
-    private static boolean hasIntactBytes(StoredVersion version, ExtentRow range) {
-        return version.getRows()
-                .scanExtents(range.segmentId(), range.startOffset())
-                .takeWhile(extent -> extent.startOffset() < range.getEndOffset())
-                .anyMatch(extent -> !extent.isDamaged()
-                        && !version.getManifest().damagedKeys().contains(extent.chunk()));
+        return manifest.historyEpoch() != next.historyEpoch()
+                || manifest.version().compareTo(next.version()) > 0;
     }
 
     /** A hold of the latest backup that {@code version} already has under the same id has prevented every removal since. */

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +71,24 @@ class RepairedBackupTest {
                     new TestCluster(site, site.runCommand("promote", host -> host.promoteBackup(backup, List.of())));
             intact.verifyRestored(promoted, backup);
             other.verifyRestored(promoted, backup);
+        });
+    }
+
+    /** This repair revives no chunk and marks no extent as lost, so only the new history shows it. */
+    @Test
+    void backupBeforeARepairThatLosesAWholeSegmentStays() {
+        TestSite.runScenario(0, site -> {
+            TestCluster cluster = TestCluster.format(site, 1, 1);
+            new RecordedSegment(site, cluster, 0, "truck").appendBytes(100);
+            cluster.createBackup();
+            cluster.callOwner(0, owner -> owner.collectNow());
+            removeObjects(site, cluster, key -> key.matches(".*/(table|pack|segment)/.*"));
+            cluster.runRepair(RepairOptions.DEFAULT);
+            Backup later = cluster.createBackup();
+
+            assertThat(site.snapshotRepository().readManifest(later, 0).generation())
+                    .isZero();
+            assertThat(site.pruneUnprotectedBackups()).isEqualTo(Map.of(1L, PruneGuard.Reason.DISCONTINUITY));
         });
     }
 
@@ -193,7 +212,7 @@ class RepairedBackupTest {
             } else {
                 cluster.createBackup();
                 cluster.createBackup();
-                assertThat(site.pruneUnprotectedBackups()).isEqualTo(Map.of(1L, PruneGuard.Reason.DAMAGE));
+                assertThat(site.pruneUnprotectedBackups()).isEqualTo(Map.of(1L, PruneGuard.Reason.DISCONTINUITY));
             }
 
             long backedUpEpoch = findHighestEpoch(site);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.backup.repository.Repository;
 import io.epochstore.cli.output.ExitCodes;
 import io.epochstore.client.AttributeUpdate;
 import io.epochstore.client.EpochstoreClient;
@@ -33,9 +34,12 @@ import io.epochstore.protocol.v1.ChangeRulesRequest;
 import io.epochstore.protocol.v1.ImportMetadataRequest;
 import io.epochstore.protocol.v1.ProtectionServiceGrpc;
 import io.epochstore.protocol.v1.RuleKey;
+import io.epochstore.runtime.Environment;
+import io.epochstore.runtime.SystemEnvironment;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -45,6 +49,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -185,7 +190,18 @@ class ProtectionEndToEndTest {
             assertThat(findKeysWith(cluster, new String(bytes, 500, 32, StandardCharsets.ISO_8859_1)))
                     .isEmpty();
             assertThat(runCommand(0, "segment", "erase", "acme/deleted", repository, server))
-                    .contains("backups [1] hold the segments");
+                    .contains("backups [1] hold the segments, and backups [] may hold remnants");
+
+            StoreUri repositoryUri = StoreUri.parse(repository.substring(repository.indexOf('=') + 1));
+            Environment environment = SystemEnvironment.create();
+            try (S3Stores stores =
+                    S3Stores.open(List.of(repositoryUri), environment, ByteBufAllocator.DEFAULT, "test")) {
+                var _ = Repository.open(stores.getRetryingBuckets().getFirst(), environment)
+                        .orElseThrow()
+                        .updateCatalog(catalog -> Optional.of(catalog.addAttempt()));
+            }
+            assertThat(runCommand(0, "segment", "erase", "acme/deleted", repository, server))
+                    .contains("backups [2] may hold remnants", "Backup 2 is running or was interrupted");
         }
     }
 

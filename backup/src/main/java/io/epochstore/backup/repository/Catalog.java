@@ -40,6 +40,10 @@ public record Catalog(
         return backups.isEmpty() ? Optional.empty() : Optional.of(backups.getLast());
     }
 
+    public long getNextBackupId() {
+        return findLatest().map(Backup::backupId).orElse(0L) + 1;
+    }
+
     /** Returns whether each of {@code attempts} pinned its versions no later than the latest backup did. After a promotion, the cluster uploads too. */
     public boolean supersedesAttempts(List<Integer> attempts) {
         return !backups.isEmpty()

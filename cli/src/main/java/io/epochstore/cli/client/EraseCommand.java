@@ -141,8 +141,14 @@ public final class EraseCommand implements Runnable {
         if (backups.isEmpty()) {
             lines.add("Backups and replicas keep their copies. Pass --repository to name them");
         }
-        backups.forEach((uri, result) -> lines.add("%s: backups %s hold the segments, and backups %s may hold remnants"
-                .formatted(uri, result.withSegment(), result.withPossibleRemnants())));
+        backups.forEach((uri, result) -> {
+            lines.add("%s: backups %s hold the segments, and backups %s may hold remnants"
+                    .formatted(uri, result.withSegment(), result.withPossibleRemnants()));
+            result.unfinished()
+                    .forEach(backupId -> lines.add(
+                            "Backup %s is running or was interrupted, and may hold the whole segments. Prune it with --sweep once a later one exists"
+                                    .formatted(backupId)));
+        });
         return String.join("\n", lines);
     }
 }

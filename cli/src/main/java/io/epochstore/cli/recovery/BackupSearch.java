@@ -2,6 +2,7 @@ package io.epochstore.cli.recovery;
 
 import io.epochstore.backup.copy.StoredVersion;
 import io.epochstore.backup.repository.Backup;
+import io.epochstore.backup.repository.Catalog;
 import io.epochstore.core.format.metadata.SegmentRow;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,8 +20,9 @@ public final class BackupSearch {
      *
      * @param withSegment those in which a selected segment exists, is recoverable or awaits marking
      * @param withPossibleRemnants the others. A pack or a table chunk keeps parts of a segment for a while after its deletion
+     * @param unfinished the id that a running or interrupted backup will get, if there is one. It is among {@code withPossibleRemnants}
      */
-    public record Result(List<Long> withSegment, List<Long> withPossibleRemnants) {}
+    public record Result(List<Long> withSegment, List<Long> withPossibleRemnants, List<Long> unfinished) {}
 
     /** Fails unless {@code uri} is a repository, so that a wrong one is found before the erasure. */
     public BackupSearch(String uri) {
@@ -30,9 +32,10 @@ public final class BackupSearch {
 
     /** Searches {@code containerIds} of every complete backup for a name that {@code isSelected}. */
     public Result findBackups(List<Integer> containerIds, Predicate<String> isSelected) {
-        var result = new Result(new ArrayList<>(), new ArrayList<>());
+        var result = new Result(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         repositoryOption.useRepository(repository -> {
-            for (Backup backup : repository.readIntactCatalog().backups()) {
+            Catalog catalog = repository.readIntactCatalog();
+            for (Backup backup : catalog.backups()) {
                 // A backup of another cluster may have another container count.
                 List<Boolean> matches = containerIds.stream()
                         .filter(containerId ->
@@ -46,6 +49,13 @@ public final class BackupSearch {
                                         .anyMatch(isSelected)))
                         .toList();
                 (matches.contains(true) ? result.withSegment() : result.withPossibleRemnants()).add(backup.backupId());
+            }
+            // An attempt registers before it releases a pin, for which the erasure has waited.
+            if (!catalog.attemptNumbers().isEmpty()
+                    && !catalog.supersedesAttempts(catalog.attemptNumbers())
+                    && !catalog.isPromoted()) {
+                result.unfinished().add(catalog.getNextBackupId());
+                result.withPossibleRemnants().add(catalog.getNextBackupId());
             }
         });
         return result;
