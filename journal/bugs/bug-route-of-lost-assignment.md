@@ -6,5 +6,6 @@
   route. A node with a newer copy then restored that one, in which the owner served epoch 3. Clients keep the route with the highest epoch.
   The report `STOPPED` covered only an epoch that the node had already claimed.
 - **Fix.** Every node that sees an epoch fall in the assignment reports the higher one as `STOPPED`, so the owner reopens above it.
-  Not covered: all such nodes stop before they report.
+- **If all such nodes stop before they report,** only the client knows the route. The Java client now returns to the older route once the newer one's node has left the cluster, or has twice redirected to it, as a restarted
+  process does. A wrong return costs one redirect. Earlier clients still need a restart. Two tests of `RoutingFailoverTest`, `returnsToOlderEpoch...`, hang without it.
 - **Test.** `DiscardedRoutesTest`. The seed passed with this fix alone.

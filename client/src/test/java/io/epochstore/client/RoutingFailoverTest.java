@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.append.WriterSession;
 import io.epochstore.protocol.v1.ErrorReason;
+import io.epochstore.protocol.v1.RoutingUpdate;
 import io.epochstore.protocol.v1.SegmentDescription;
 import io.epochstore.protocol.v1.SegmentResponse;
 import java.time.Duration;
@@ -92,6 +93,33 @@ class RoutingFailoverTest extends ScriptedClusterFixture {
 
         assertThat(result.join().offset()).isEqualTo(5);
         assertThat(nodeB.appends).isEmpty();
+    }
+
+    @Test
+    void returnsToOlderEpochIfTheNodeOfTheNewerOneHasLeft() throws Exception {
+        var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
+        nodeA.takeAppend().redirect(nodeC.createRoute(0, 4, true));
+        nodeC.takeAppend();
+
+        nodeC.close();
+        nodeA.sendUpdate(RoutingUpdate.newBuilder()
+                .addAllNodeAddresses(List.of(nodeA.getAddress(), nodeB.getAddress()))
+                .build());
+
+        nodeA.takeAppend().acknowledge(5);
+        assertThat(result.join().offset()).isEqualTo(5);
+    }
+
+    @Test
+    void returnsToOlderEpochIfTheNodeOfTheNewerOneKeepsRedirectingToIt() throws Exception {
+        var result = openWriter(nodeA, SEGMENT_ID).append(PAYLOAD);
+        nodeA.takeAppend().redirect(nodeC.createRoute(0, 4, true));
+
+        nodeC.takeAppend().redirect(nodeB.createRoute(0, 3, true));
+        nodeC.takeAppend().redirect(nodeB.createRoute(0, 3, true));
+
+        nodeB.takeAppend().acknowledge(5);
+        assertThat(result.join().offset()).isEqualTo(5);
     }
 
     @ParameterizedTest

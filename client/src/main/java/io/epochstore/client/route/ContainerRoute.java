@@ -6,6 +6,7 @@ import io.epochstore.protocol.v1.ErrorReason;
 import io.epochstore.protocol.v1.Route;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +15,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A serving route is superseded only by one with a higher epoch. A route to a node that has yet to claim its
  * epoch is tentative: the takeover may fail, so a failure at that node restores the last serving route.
+ *
+ * <p>After ZooKeeper has lost data, the real owner may serve a lower epoch than a process that has ended. So a route yields to an
+ * older one if its node has left the cluster, or keeps redirecting to that. If that is wrong, the older owner redirects the client back.
  */
 public final class ContainerRoute extends Destination {
+    private final Predicate<String> isLiveAddress;
     private @Nullable Route servingRoute;
     private @Nullable Route tentativeRoute;
     private boolean handoffPending;
+
+    /** The serving route to another node that was last superseded or ignored. */
+    private Route olderRoute = Route.getDefaultInstance();
+
+    /** The redirect of the last failure at the serving route's node. */
+    private Route lastRedirect = Route.getDefaultInstance();
+
+    ContainerRoute(Predicate<String> isLiveAddress) {
+        this.isLiveAddress = isLiveAddress;
+    }
 
     /** Returns whether the previous owner redirected this route, and may still acknowledge what it has accepted. */
     public boolean isHandoffPending() {
@@ -27,6 +42,9 @@ public final class ContainerRoute extends Destination {
 
     /** Adopts {@code route} if it is newer than the last serving route. */
     void offerRoute(Route route) {
+        if (route.getServing() && servingRoute != null && !route.getAddress().equals(servingRoute.getAddress())) {
+            olderRoute = isNewer(route) ? servingRoute : route;
+        }
         if (isNewer(route)) {
             handoffPending = false;
             servingRoute = route.getServing() ? route : servingRoute;
@@ -65,11 +83,24 @@ public final class ContainerRoute extends Destination {
         }
         handoffPending = isNewer(redirect);
         if (!isNewer(redirect)) {
+            replaceOrphanedRoute(failedAddress, redirect);
             setAddress(servingRoute == null ? null : servingRoute.getAddress());
         } else if (!redirect.getAddress().equals(failedAddress)) {
             tentativeRoute = redirect;
             publishAddress(redirect.getAddress());
         }
+    }
+
+    private void replaceOrphanedRoute(String failedAddress, Route redirect) {
+        if (servingRoute == null || !servingRoute.getAddress().equals(failedAddress)) {
+            return;
+        }
+        if (redirect.getServing() && redirect.equals(lastRedirect)) {
+            servingRoute = redirect;
+        } else if (!isLiveAddress.test(failedAddress) && isLiveAddress.test(olderRoute.getAddress())) {
+            servingRoute = olderRoute;
+        }
+        lastRedirect = redirect;
     }
 
     private boolean isNewer(Route route) {
