@@ -178,12 +178,16 @@ final class ClusterStatusFormatter {
     }
 
     private static List<Object> createStateRow(NodeDescription node, String state) {
+        // Version 0.2.0 sends no weight, and only an excluded or failed node has one of 0.
+        String weight = node.getWeightPercent() == 0 && node.getExclusion().isEmpty() && !state.equals("failed")
+                ? "-"
+                : node.getWeightPercent() + "%";
         return List.of(
                 node.getNodeId(),
                 node.getAddress(),
                 node.getZone().isEmpty() ? "-" : node.getZone(),
                 state,
-                node.getWeightPercent() + "%");
+                weight);
     }
 
     private static List<Object> createContainerRow(ClusterStatus status, Route route) {

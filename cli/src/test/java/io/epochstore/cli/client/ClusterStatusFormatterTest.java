@@ -28,4 +28,13 @@ class ClusterStatusFormatterTest {
                         "n2 h2 b excluded:slow 0%",
                         "n3 h3 c failed 0%");
     }
+
+    @Test
+    void nodeOfAServerThatSendsNoWeightsHasNone() {
+        GetClusterStatusResponse.Builder topology = GetClusterStatusResponse.newBuilder();
+        topology.addNodesBuilder().setNodeId("n0").setAddress("h0");
+        var status = new ClusterStatus(topology.build(), Maps.toMap(List.of("n0"), _ -> NodeReport.getDefaultInstance()));
+
+        assertThat(ClusterStatusFormatter.formatStatus(status).replaceAll(" +", " ")).contains("n0 h0 - up - ");
+    }
 }
