@@ -20,5 +20,9 @@
   We infer that both load the same classes. It was removed.
 - **The rest is CPU time:** 8 to 10 s for each node without the cache. With it, a node takes 11 to 15 s, of which the compilers take 60%, so the cache lengthens a start on one core.
   Compiler threads at a nice value of 10 gave 10.6 and 13.1 s against 12.7 to 16.6 s. That was not adopted, since nothing measured a saturated node with starved compilers.
-- **The wait for further nodes is unreliable.** In simulated traces, the first node received all containers at once if a crashed owner still counted as live in its first assignment, or if the controller changed during the wait. Balancing then moves them.
-- **Test.** `FailoverScenarioTest.repeatedCrashesOfAllNodesDelayACallByOneStartAfterTheLast`, an expected failure. It also asserts that the delays do not add up.
+- **Shortened by 3 s or more: no warm-up during an outage.** The earlier attempt still ran the warm-up, and the start is bound by CPU time. A node now asks ZooKeeper first, and omits the warm-up if the cluster has served and lacks an
+  owner or a controller that answers (`OutageCheck`). In starts of three nodes on four busy cores, all containers served after 12.5 to 15.7 s before and 9.9 and 10.7 s with it, and a node used 7.5 s of CPU time instead of 10.5 to 11 s.
+  Nodes that live for 5 s after their port opens now serve between two crashes: the longest append of four such crashes fell from 47.7 to 19.6 s, in one run each.
+  The first takeovers then load their own classes, and took 2.1 s instead of 1.2 s. So one small failover in memory still runs, beside the construction of the node.
+- **What stays open.** While no process lives long enough to verify the store and take over, nothing can serve, so crashes in closer succession still add up.
+- **Test.** `CoordinatorTest.clusterIsDownOnlyIfItHasServedAndLacksAnOwnerOrAController`, and `FailoverScenarioTest.repeatedCrashesOfAllNodesDelayACallByOneStartAfterTheLast`, an expected failure. It also asserts that the delays do not add up.

@@ -6,10 +6,10 @@ import io.epochstore.core.format.layout.ClusterRecord;
 import io.epochstore.objectstore.ObjectStore;
 import io.epochstore.protocol.v1.peer.Member;
 import io.epochstore.runtime.Environment;
-import io.epochstore.runtime.Scheduler;
 import io.epochstore.runtime.SystemEnvironment;
 import io.epochstore.runtime.eventloop.EventLoopPool;
 import io.epochstore.server.assignment.CuratorSession;
+import io.epochstore.server.assignment.OutageCheck;
 import io.epochstore.server.listener.ExtensionProtocol;
 import io.epochstore.server.listener.RpcServer;
 import io.epochstore.server.memory.HeapMonitor;
@@ -44,7 +44,7 @@ public final class Node implements AutoCloseable {
     private final NodeAssembly assembly;
     private final HeapMonitor heapMonitor;
     private final Optional<ExtensionProtocol> extension;
-    private final CompletableFuture<Void> warmUp;
+    private final CompletableFuture<Void> classLoading;
 
     /** Guarded by this. */
     private boolean closed;
@@ -63,7 +63,7 @@ public final class Node implements AutoCloseable {
         this.server = new RpcServer(
                 config.bindAddress(), config.security(), config.limits(), clusterId, eventLoops, allocator);
         this.environment = SystemEnvironment.createWithCarrierPool(eventLoops);
-        this.warmUp = WarmUp.startWarmUp(environment, buckets, allocator);
+        this.classLoading = WarmUp.startClassLoading(environment, allocator);
         this.self = config.createMember(server.resolvePort(), environment.random());
 
         var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -109,14 +109,13 @@ public final class Node implements AutoCloseable {
             ByteBufAllocator allocator) {
         var node = new Node(config, cluster, buckets, bucketConnector, eventLoops, allocator);
         try {
+            CompletableFuture<Void> prepared = node.environment.scheduler().forkAction("pre-join-check", () -> {
+                node.warmUpUnlessClusterIsDown(buckets, allocator);
+                preJoinCheck.run();
+            });
             node.server.startServices(node.assembly.getServices(), node.assembly.getFrameMethods());
             node.monitoring.startServing(node.httpListener);
             LOG.info("The status page is at {}", node.getStatusUrl());
-            Scheduler scheduler = node.environment.scheduler();
-            CompletableFuture<Void> prepared = scheduler.forkAction("pre-join-check", () -> {
-                scheduler.await(node.warmUp);
-                preJoinCheck.run();
-            });
             return StoreOutages.awaitResult(node.environment, () -> {
                 node.assembly.joinCluster(prepared);
                 return node;
@@ -171,5 +170,15 @@ public final class Node implements AutoCloseable {
         httpListener.close();
         assembly.getCoordinator().close();
         eventLoops.close();
+    }
+
+    /** The warm-up shortens the stalls of handoffs, and would only lengthen an outage. */
+    private void warmUpUnlessClusterIsDown(List<ObjectStore> buckets, ByteBufAllocator allocator) {
+        if (OutageCheck.isClusterDown(assembly.getCoordinator(), environment.scheduler())) {
+            LOG.info("Skipping the warm-up, because containers have no running owner");
+        } else {
+            environment.scheduler().await(classLoading);
+            environment.scheduler().await(WarmUp.startWarmUp(environment, buckets, allocator));
+        }
     }
 }

@@ -50,13 +50,17 @@ final class WarmUp {
     /** Compiled code belongs to the JVM, so only its first node runs the takeovers. */
     private static final AtomicBoolean STARTED = new AtomicBoolean();
 
+    private static final AtomicBoolean CLASSES_LOADED = new AtomicBoolean();
+
+    private final int segmentCount;
     private final Scheduler scheduler;
     private final ByteBufAllocator allocator;
     private final ContainerFactory factory;
     private final Map<WriterKey, Long> generations = new LinkedHashMap<>();
     private long sequence;
 
-    private WarmUp(Environment environment, ByteBufAllocator allocator) {
+    private WarmUp(Environment environment, ByteBufAllocator allocator, int segmentCount) {
+        this.segmentCount = segmentCount;
         this.scheduler = environment.scheduler();
         this.allocator = allocator;
         var cluster = new ClusterRecord(new UUID(0, 0), 1, List.of("warm-up"));
@@ -64,6 +68,19 @@ final class WarmUp {
                 CommitSettings.DEFAULT.withPolicy(CommitPolicy.ofFixedInterval(Duration.ofMillis(2))));
         this.factory =
                 new ContainerRuntime(environment, new InMemoryObjectStore(), allocator, cluster, "warm-up", config);
+    }
+
+    /**
+     * Starts one small failover, which only loads the classes that the node's first takeover needs in any case. It has released its
+     * memory when the result completes.
+     */
+    static CompletableFuture<Void> startClassLoading(Environment environment, ByteBufAllocator allocator) {
+        return CLASSES_LOADED.getAndSet(true)
+                ? CompletableFuture.allOf()
+                : environment.scheduler().forkAction("warm-up", () -> {
+                    Container owner = new WarmUp(environment, allocator, 1).runFailover(1);
+                    environment.scheduler().await(owner.handOff());
+                });
     }
 
     /** Starts the warm-up in a task of {@code environment}. It has released its memory when the result completes. */
@@ -77,7 +94,7 @@ final class WarmUp {
                 ? CompletableFuture.allOf()
                 : environment
                         .scheduler()
-                        .forkAction("warm-up", () -> new WarmUp(environment, allocator).runTakeovers());
+                        .forkAction("warm-up", () -> new WarmUp(environment, allocator, SEGMENT_COUNT).runTakeovers());
     }
 
     private static void readClusterRecord(List<ObjectStore> buckets, Scheduler scheduler) {
@@ -88,18 +105,24 @@ final class WarmUp {
                 scheduler, "warm-up", STORE_READ_CONCURRENCY, targets, bucket -> bucket.exists(ClusterRecord.KEY));
     }
 
-    private void runTakeovers() {
+    /** Returns the second owner. */
+    private Container runFailover(int batchCount) {
         Container first = factory.createContainer(0);
         scheduler.await(first.open(TakeoverHint.NONE));
         openWriters(first);
-        appendAndRead(first);
+        appendAndRead(first, batchCount);
         first.close();
 
         Container owner = factory.createContainer(0);
         scheduler.await(owner.open(first.getStatus().hint()));
+        return owner;
+    }
+
+    private void runTakeovers() {
+        Container owner = runFailover(BATCHES_PER_EPOCH);
         for (int handoff = 0; handoff < HANDOFF_COUNT; handoff++) {
             scheduler.await(owner.checkpointNow());
-            appendAndRead(owner);
+            appendAndRead(owner, BATCHES_PER_EPOCH);
             Container target = factory.createContainer(0);
             scheduler.await(target.prefetch(owner.getStatus().hint()));
             scheduler.await(target.open(scheduler.await(owner.handOff())));
@@ -111,12 +134,12 @@ final class WarmUp {
     }
 
     private void openWriters(Container container) {
-        List<CompletableFuture<SegmentInfo>> segments = IntStream.range(0, SEGMENT_COUNT)
+        List<CompletableFuture<SegmentInfo>> segments = IntStream.range(0, segmentCount)
                 .mapToObj(index -> container.createSegment("warm-up/" + index, RetentionPolicy.KEEP_ALL, 0))
                 .toList();
-        List<WriterKey> writers = IntStream.range(0, SEGMENT_COUNT * WRITERS_PER_SEGMENT)
+        List<WriterKey> writers = IntStream.range(0, segmentCount * WRITERS_PER_SEGMENT)
                 .mapToObj(index -> new WriterKey(
-                        scheduler.await(segments.get(index % SEGMENT_COUNT)).segmentId(), new UUID(1, index)))
+                        scheduler.await(segments.get(index % segmentCount)).segmentId(), new UUID(1, index)))
                 .toList();
         List<Outcome<OpenedWriter>> opened = scheduler.await(container.openWriters(writers));
         for (int index = 0; index < writers.size(); index++) {
@@ -124,8 +147,8 @@ final class WarmUp {
         }
     }
 
-    private void appendAndRead(Container container) {
-        for (int batch = 0; batch < BATCHES_PER_EPOCH; batch++) {
+    private void appendAndRead(Container container, int batchCount) {
+        for (int batch = 0; batch < batchCount; batch++) {
             appendBatch(container);
         }
         long segmentId = generations.keySet().iterator().next().segmentId();
